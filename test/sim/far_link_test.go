@@ -58,8 +58,18 @@ func TestReadsAmongTransactionsAreQuickOverAQuickLink(t *testing.T) {
 }
 
 func TestReadsAmongTransactionsTakeFewRoundTripsOverASlowLink(t *testing.T) {
-	if known.Issue(t, "Reads can wait seconds when a busy node's link turns slow", `is not less than "250ms"`) {
+	onStage(t, 3, func(s stage) { require.Less(s.t, s.slowestReadOverASlowLink("on"), farReadLimit) })
+}
+
+func TestUnhedgedReadsAmongTransactionsTakeFewRoundTripsOverASlowLink(t *testing.T) {
+	if known.Issue(t, "Reads that are not hedged can wait seconds when a busy node's link turns slow", `is not less than "250ms"`) {
 		return
 	}
-	onStage(t, 3, func(s stage) { require.Less(s.t, s.slowestRead(30, 100*time.Millisecond), farReadLimit) })
+	onStage(t, 3, func(s stage) { require.Less(s.t, s.slowestReadOverASlowLink("off"), farReadLimit) })
+}
+
+func (s stage) slowestReadOverASlowLink(hedged string) time.Duration {
+	s.set("hedged_reads", hedged)
+	time.Sleep(time.Second)
+	return s.slowestRead(30, 100*time.Millisecond)
 }

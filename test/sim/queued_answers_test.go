@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // throttledConn receives 512 KiB a second, and counts the bytes.
@@ -67,9 +66,6 @@ func TestQueuedAnswersCrossASlowLinkOnce(t *testing.T) {
 
 // Bug 1931.
 func TestQueuedAnswersCrossASlowLinkOnceThoughTheirLeaseMoves(t *testing.T) {
-	if known.Issue(t, "Go asks again for answers that are queued on a slow link if their lease moves", "answers have come twice") {
-		return
-	}
 	onStage(t, 3, func(s stage) {
 		move := func() { require.NoError(s.t, s.db.TransferLease(s.within(patience), []byte("k"), 2)) }
 		require.Less(s.t, s.copiesOfQueuedAnswers(move), 1.05, "answers have come twice")
