@@ -75,6 +75,8 @@ type Call struct {
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Asks for a hint, if another node holds the call's first key.
 	Hint bool `protobuf:"varint,3,opt,name=hint,proto3" json:"hint,omitempty"`
+	// The read has gone to another node too, which is late. It is refused in place of a large answer, which would cross the network twice.
+	Hedge bool `protobuf:"varint,12,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	// Answered with rows and timestamp. Unlike KV.Get's, that timestamp is not one to begin a transaction with.
 	Get *GetRequest `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	// One page, answered with rows, timestamp and perhaps rest. It takes no with_cursor.
@@ -141,6 +143,13 @@ func (x *Call) GetTimeoutMs() uint32 {
 func (x *Call) GetHint() bool {
 	if x != nil {
 		return x.Hint
+	}
+	return false
+}
+
+func (x *Call) GetHedge() bool {
+	if x != nil {
+		return x.Hedge
 	}
 	return false
 }
@@ -788,12 +797,13 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x0fapi/batch.proto\x12\n" +
 	"waybill.v1\x1a\x0fapi/error.proto\x1a\fapi/kv.proto\"/\n" +
 	"\x05Calls\x12&\n" +
-	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\xb3\x03\n" +
+	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\xc9\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x12\n" +
-	"\x04hint\x18\x03 \x01(\bR\x04hint\x12(\n" +
+	"\x04hint\x18\x03 \x01(\bR\x04hint\x12\x14\n" +
+	"\x05hedge\x18\f \x01(\bR\x05hedge\x12(\n" +
 	"\x03get\x18\x04 \x01(\v2\x16.waybill.v1.GetRequestR\x03get\x12+\n" +
 	"\x04scan\x18\x05 \x01(\v2\x17.waybill.v1.ScanRequestR\x04scan\x12.\n" +
 	"\x05count\x18\x06 \x01(\v2\x18.waybill.v1.CountRequestR\x05count\x12(\n" +

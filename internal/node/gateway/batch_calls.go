@@ -14,8 +14,18 @@ import (
 
 var errPageOptions = api.Errorf(api.Code_INVALID, "a scan on the stream takes no with_cursor, and in a transaction no as_of")
 
+var errLargeHedge = api.Errorf(api.Code_REFUSED, "the answer is too large for a hedge; wait for the first copy")
+
 // call answers a stream's call that is no step of a transaction. The answer counts only without an error.
 func (h *holding) call(ctx context.Context, call *api.Call) (*api.Answer, error) {
+	answer, err := h.callOnce(ctx, call)
+	if call.Hedge && (call.Get != nil || call.Scan != nil) && answer.SizeVT() > account.SmallAnswer {
+		return nil, errLargeHedge
+	}
+	return answer, err
+}
+
+func (h *holding) callOnce(ctx context.Context, call *api.Call) (*api.Answer, error) {
 	switch {
 	case call.Get != nil:
 		resp, err := h.get(ctx, call.Get, h.db.ReadAlone)

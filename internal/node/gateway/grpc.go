@@ -7,11 +7,13 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -83,11 +85,25 @@ func inRoom[T any](ctx context.Context, h *holding, call func(ctx context.Contex
 }
 
 func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
-	return holdingOf(ctx).get(ctx, req, s.db.ReadFor)
+	return holdingOf(ctx).get(ctx, req, s.readerFor(ctx))
 }
 
 // keyReader is kv.DB.ReadFor, which takes a read of the present for the first of a transaction, or else ReadAlone.
 type keyReader func(ctx context.Context, key []byte, at hlc.Timestamp, room uint32) (*wire.Row, hlc.Timestamp, error)
+
+// anyTimeHeader says that a caller does not go on from the time of its read, so a follower may answer at an old one.
+const anyTimeHeader = "waybill-any-time"
+
+func takesAnyTime(ctx context.Context) bool {
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, anyTimeHeader), "1")
+}
+
+func (s *service) readerFor(ctx context.Context) keyReader {
+	if takesAnyTime(ctx) {
+		return s.db.ReadAlone
+	}
+	return s.db.ReadFor
+}
 
 func (h *holding) get(ctx context.Context, req *api.GetRequest, readKey keyReader) (resp *api.GetResponse, _ error) {
 	stamp, err := h.stamping(ctx, req.Stamp, req.AsOf, func(ctx context.Context) (err error) {

@@ -133,7 +133,7 @@ func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.get(r.Context(), req, h.db.ReadFor)
+	resp, err := h.get(r.Context(), req, h.readerFor(withHeaders(r)))
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,7 @@ func (h *holding) httpScan(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	conn, started := http.NewResponseController(w), false
-	err = h.scan(r.Context(), req, func(resp *api.ScanResponse) error {
+	err = h.scan(withHeaders(r), req, func(resp *api.ScanResponse) error {
 		if !started {
 			started = true
 			w.Header().Set("Content-Type", "application/x-ndjson")
@@ -219,7 +219,7 @@ func (h *holding) httpTxn(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.txn(withCluster(r), req)
+	resp, err := h.txn(withHeaders(r), req)
 	if err == nil {
 		h.answer(w, r, http.StatusOK, apijson.TxnResult(resp))
 	}
@@ -231,7 +231,7 @@ func (h *holding) httpLock(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.lock(withCluster(r), req)
+	resp, err := h.lock(withHeaders(r), req)
 	if err == nil {
 		h.answer(w, r, http.StatusOK, apijson.Locked(resp))
 	}

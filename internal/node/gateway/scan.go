@@ -65,9 +65,11 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 	}
 	sc := &scan{
 		service: s, pin: route.NewPin(id), rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
-		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, FreshRange: true, OfPresent: req.AsOf == 0 || req.OfPresent},
+		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, OfPresent: req.AsOf == 0 || req.OfPresent},
 	}
 	sc.options.Begun, sc.options.Long = goesOn(req), goesOnAtLength(req)
+	sc.options.AnyTime = takesAnyTime(ctx)
+	sc.options.FreshRange = !sc.options.AnyTime
 	defer sc.room.Release()
 	ctx = route.WithPin(ctx, sc.pin)
 	return s.admit(func() error {

@@ -37,7 +37,7 @@ func markUnnamed(ctx context.Context, stamp string, readTimestamp hlc.Timestamp)
 	return kv.WithUnnamedReads(ctx)
 }
 
-// withCluster returns a request's context, with the cluster that it names where a gRPC call has that.
-func withCluster(r *http.Request) context.Context {
-	return metadata.NewIncomingContext(r.Context(), metadata.MD{clusterid.Header: r.Header.Values(clusterid.Header)})
+// withHeaders returns a request's context, with the headers that count where a gRPC call has them.
+func withHeaders(r *http.Request) context.Context {
+	return metadata.NewIncomingContext(r.Context(), metadata.MD{clusterid.Header: r.Header.Values(clusterid.Header), anyTimeHeader: r.Header.Values(anyTimeHeader)})
 }
