@@ -198,6 +198,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 		}
 		asked, active = true, active || to.Serial != aside
 		due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now))
+		due = due && !r.claimAwaitsPermit(to, now)
 		if due {
 			r.sendClaim(to, now)
 		}

@@ -39,36 +39,35 @@ func (r *Replica) cutOff(d *wire.Descriptor) bool {
 	return !lease.Majority(d, func(store wire.StoreID) bool { return store == r.env.Store || !r.env.Permits.Unheard(store) })
 }
 
-// mayVouch reports whether a holder's lease shows that there is no later term. Support alone does not, since a follower may
-// have revoked (L11). An idle store has no permits, so it then asks for them, and claims again when one has come.
-func (r *Replica) mayVouch(to *wire.Replica, now, announced time.Duration) bool {
-	lead, q := r.lead, r.quorum()
-	if q.Vouches(now, announced) {
-		return true
-	}
-	needed := !lead.Backs(to.Store, now) || lead.follower(to.Serial).doubtful
-	if needed && !lead.renewing && q.Support().Allows(max(now, announced), 0) {
-		lead.renewing = true
-		r.claimAtNextPermit(lead, now+retryTime)
-		q.Renew(q.Cover(), now, 0)
-	}
-	return false
-}
+// vouchPatience is how long claims wait for a permit.
+const vouchPatience = 50 * time.Millisecond
 
-func (r *Replica) claimAtNextPermit(lead *leadership, until time.Duration) {
-	r.env.Permits.Then(func() {
-		r.env.Host.Post(r, func() {
-			switch now := r.env.Mono(); {
-			case r.lead != lead:
-			case r.quorum().Cover().Allows(now, 0):
-				lead.claims.due = 0
-				r.claim(now)
-				lead.renewing = false
-			case now < until:
-				r.claimAtNextPermit(lead, until)
-			default:
-				lead.renewing = false
-			}
+// claimAwaitsPermit reports whether a claim should wait, since it could then vouch for a follower. That takes a permit (L11),
+// and an idle store has none. The replica claims again when one has come.
+func (r *Replica) claimAwaitsPermit(to *wire.Replica, now time.Duration) bool {
+	lead := r.lead
+	if !lead.Permitted() || r.Holder() == nil || lead.Backs(to.Store, now) && !lead.follower(to.Serial).doubtful {
+		return false
+	}
+	q, soon := r.quorum(), now+time.Millisecond
+	if q.Cover().Allows(soon, 0) || !q.Support().Allows(soon, 0) {
+		return false
+	}
+	if lead.claims.deferred == 0 {
+		lead.claims.deferred = now
+	} else if now >= lead.claims.deferred+vouchPatience {
+		return false
+	}
+	if !lead.renewing {
+		lead.renewing = true
+		r.env.Permits.Then(func() {
+			r.env.Host.Post(r, func() {
+				if lead.renewing = false; r.lead == lead {
+					r.claim(r.env.Mono())
+				}
+			})
 		})
-	})
+	}
+	q.Renew(q.Cover(), now, 0)
+	return true
 }

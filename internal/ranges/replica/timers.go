@@ -19,10 +19,12 @@ const (
 type repeat struct {
 	due   time.Duration
 	tries int
+	// deferred, unless zero, is since when the next has been kept back.
+	deferred time.Duration
 }
 
 func (p *repeat) sent(now time.Duration) {
-	p.tries++
+	p.tries, p.deferred = p.tries+1, 0
 	p.due = now + min(retryTime<<min(max(p.tries-steadyTries, 0), 8), longestRetry)
 }
 

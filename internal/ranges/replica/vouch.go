@@ -93,7 +93,7 @@ func (r *Replica) follows(term uint64) bool { return r.sure() || term == r.trust
 
 // vouchIn adds to a claim what this leader can say for a follower. The epoch shows which incarnation that is meant for.
 //
-// A holder has every committed entry, and knows of no later term. Its majority must also have shut out the follower's earlier
+// A holder has every committed entry, and its lease shows that there is no later term. Its majority must also have shut out the follower's earlier
 // incarnations, of which one may run on. A leader that does not serve yet can only tell those who
 // elected it that nothing which they may have forgotten stands against its term.
 func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.Duration) *wire.RangeMessage {
@@ -102,7 +102,7 @@ func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.D
 	if slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return other.Store != to.Store && r.yetToHear(other.Store, announced) }) {
 		return claim
 	}
-	if r.Holder() != nil && r.mayVouch(to, now, announced) {
+	if r.Holder() != nil && r.quorum().Vouches(now, announced) {
 		claim.Epoch = epoch
 		claim.Index, claim.Commit = r.group.Reach(to.Serial)
 		claim.Premature = r.lead.hedged && r.group.Status().Commit < r.lead.follower(to.Serial).owed.note(epoch, claim.Index)
