@@ -79,6 +79,7 @@ func (r *Reader) nextInSheet() bool {
 	if r.read < r.sheet.Len() {
 		r.sheet.Read(r.read, &r.Entry)
 		r.read++
+		r.sheet.Prefetch(&r.Entry, r.read)
 		return true
 	}
 	r.keepKey()

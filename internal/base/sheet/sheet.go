@@ -7,6 +7,7 @@ package sheet
 import (
 	"encoding/binary"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -208,6 +209,17 @@ func (s *Sheet) Read(i int, e *rows.Entry) {
 		e.Author = e.Value[1:end:end]
 	}
 	e.Value = e.Value[end:]
+}
+
+// Prefetch brings what Read has just given, and what it needs next, into the processor's cache. A merge reads more sheets in
+// turn than the processor can follow by itself.
+func (s *Sheet) Prefetch(e *rows.Entry, next int) {
+	const mostBytes = 320
+	prefetch.Slice(e.Value[:min(len(e.Value), mostBytes)])
+	if next+2 < len(s.versions) {
+		prefetch.Struct(&s.versions[next+2])
+		prefetch.Slice(s.Key(next))
+	}
 }
 
 // LiveRows yields the live versions, once the sheet is unpacked. Each is valid until the next.
