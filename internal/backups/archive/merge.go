@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
@@ -137,44 +138,25 @@ func mergeSheets(ctx context.Context, src pack.Source, plan *chainpb.Plan, whole
 		}
 	}
 	// Layers cover separate times and the newest comes first, which is how the tournament breaks ties.
-	statuses, order := chain.Statuses(plan.Ledger), newTournament(firsts, sharedBytes(plan.Layers))
+	statuses, order := chain.Statuses(plan.Ledger), newTournament(firsts)
 	for i, more := order.winner(); more; i, more = order.winner() {
-		r := readers[i]
+		r, shared := readers[i], math.MaxInt
 		if s := r.Sheet(); s != nil && whole != nil && order.leadsThrough(s.LastKey()) && whole(s) {
 			r.SkipSheet()
+			shared = keys.Shared(s.Key(0), s.LastKey())
 		} else if appeared, err := statuses.VisibleFrom(&r.Entry); err != nil || !visit(&r.Entry, appeared) {
 			return err
 		}
 		switch {
 		case r.Next():
-			order.replace(r.Entry.Key)
+			order.replace(r.Entry.Key, min(shared, r.Shared))
 		case r.Err() != nil:
 			return r.Err()
 		default:
-			order.replace(nil)
+			order.replace(nil, 0)
 		}
 	}
 	return nil
-}
-
-// sharedBytes returns the length of a prefix that all the layers' keys have.
-func sharedBytes(layers []*chainpb.Layer) int {
-	var prefix []byte
-	first := true
-	for _, layer := range layers {
-		if len(layer.Root) == 0 || len(layer.Spans) == 0 {
-			continue
-		}
-		stored := span.Span{Start: layer.Root[0].Start, End: layer.Root[len(layer.Root)-1].End}
-		bounds := stored.Intersect(span.Span{Start: layer.Spans[0].Start, End: layer.Spans[len(layer.Spans)-1].End})
-		if first {
-			prefix, first = bounds.Start, false
-		}
-		for !bytes.HasPrefix(bounds.Start, prefix) || !bytes.HasPrefix(bounds.End, prefix) {
-			prefix = prefix[:len(prefix)-1]
-		}
-	}
-	return len(prefix)
 }
 
 // Weight returns the uncompressed size of the links that layers come from.

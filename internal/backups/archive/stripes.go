@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/panics"
 )
 
@@ -129,14 +130,15 @@ func (s striped) List(ctx context.Context, prefix string) iter.Seq2[blob.Object,
 			yield(blob.Object{}, err)
 			return
 		}
-		order, last := newTournament(names, 0), ""
+		order, last := newTournament(names), ""
 		for i, more := order.winner(); more; i, more = order.winner() {
 			l := &listings[i]
 			if l.at.Name != last && !yield(l.at, nil) {
 				return
 			}
 			last = l.at.Name
-			order.replace(l.advance())
+			next := l.advance()
+			order.replace(next, keys.Shared(names[i], next))
 			if l.err != nil {
 				yield(blob.Object{}, l.err)
 				return

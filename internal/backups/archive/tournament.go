@@ -5,24 +5,57 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
 // tournament picks, among streams of ascending keys, the one whose key is least, and of equals the first.
 // It is a tree of losers, so a new key costs one comparison a level, which is half of what a heap takes.
+//
+// Most comparisons are of two numbers, by offset-value coding: each key has a code that says where it first differs from
+// the key that has beaten it, and what it has there. So it does not matter how much the keys have in common.
 type tournament struct {
 	// keys holds each stream's current key, or nil once it has ended.
-	keys   [][]byte
-	shared int
+	keys [][]byte
 	// losers holds the stream that lost at each inner node, and at 0 the winner.
 	losers []player
 }
 
-// player is a stream, with the eight bytes of its key after the shared ones, which mostly decide.
-type player struct{ stream, head uint64 }
+type player struct{ stream, code uint64 }
 
-// newTournament is for streams whose keys all start with the same shared bytes.
-func newTournament(keys [][]byte, shared int) *tournament {
-	t := &tournament{keys, shared, make([]player, len(keys))}
+// A code has, from the top: how early the column is in which the key differs, that column's bytes, and their number.
+const (
+	columnBytes = 6
+	lastColumn  = 1<<12 - 1
+	valueBits   = 8*columnBytes + 3
+
+	sameKey, ended = 0, math.MaxUint64
+)
+
+// code is for a key that shares so much with one that is not above it. Of two codes against the same key, the lower has the lower key.
+func code(key []byte, shared int) uint64 {
+	column := uint(shared) / columnBytes
+	switch {
+	case key == nil:
+		return ended
+	case shared >= len(key):
+		return sameKey
+	case column >= lastColumn:
+		return 1
+	}
+	var value uint64
+	if rest := key[column*columnBytes:]; len(rest) >= 8 {
+		value = binary.BigEndian.Uint64(rest)>>16<<3 | columnBytes
+	} else {
+		for i, b := range rest[:min(len(rest), columnBytes)] {
+			value = (value | uint64(b)<<(valueBits-8-8*i)) + 1
+		}
+	}
+	return uint64(lastColumn-column)<<valueBits | value
+}
+
+func newTournament(keys [][]byte) *tournament {
+	t := &tournament{keys, make([]player, len(keys))}
 	if len(keys) > 0 {
 		t.losers[0] = t.play(1)
 	}
@@ -32,34 +65,33 @@ func newTournament(keys [][]byte, shared int) *tournament {
 // play fills in the subtree of a node, and returns its winner. The leaves follow the inner nodes.
 func (t *tournament) play(node int) player {
 	if stream := node - len(t.keys); stream >= 0 {
-		return player{uint64(stream), t.head(t.keys[stream])}
+		return player{uint64(stream), code(t.keys[stream], 0)}
 	}
 	winner, loser := t.play(2*node), t.play(2*node+1)
-	if t.beats(loser.stream, winner.stream) {
+	if winner.code == loser.code {
+		winner, loser = t.breakTie(winner, loser)
+	} else if loser.code < winner.code {
 		winner, loser = loser, winner
 	}
 	t.losers[node] = loser
 	return winner
 }
 
-func (t *tournament) head(key []byte) uint64 {
-	if len(key) >= t.shared+8 {
-		return binary.BigEndian.Uint64(key[t.shared:])
+// breakTie compares the keys of two players with one code, and gives the loser its code against the winner.
+func (t *tournament) breakTie(a, b player) (winner, loser player) {
+	if b.stream < a.stream {
+		a, b = b, a
 	}
-	if key == nil {
-		return math.MaxUint64
+	if a.code == sameKey || a.code == ended {
+		return a, b
 	}
-	var padded [8]byte
-	copy(padded[:], key[min(t.shared, len(key)):])
-	return binary.BigEndian.Uint64(padded[:])
-}
-
-func (t *tournament) beats(a, b uint64) bool {
-	if t.keys[a] == nil || t.keys[b] == nil {
-		return t.keys[a] != nil
+	first, second := t.keys[a.stream], t.keys[b.stream]
+	shared := keys.Shared(first, second)
+	if shared < len(first) && (shared == len(second) || second[shared] < first[shared]) {
+		a, b, second = b, a, first
 	}
-	c := bytes.Compare(t.keys[a], t.keys[b])
-	return c < 0 || c == 0 && a < b
+	b.code = code(second, shared)
+	return a, b
 }
 
 // winner returns the stream with the least key, or false if all have ended.
@@ -67,8 +99,7 @@ func (t *tournament) winner() (int, bool) {
 	if len(t.keys) == 0 {
 		return 0, false
 	}
-	stream := t.losers[0].stream
-	return int(stream), t.keys[stream] != nil
+	return int(t.losers[0].stream), t.losers[0].code != ended
 }
 
 // leadsThrough reports whether all streams but the winner are beyond a key. The next best is one that the winner has beaten itself.
@@ -81,19 +112,20 @@ func (t *tournament) leadsThrough(key []byte) bool {
 	return true
 }
 
-// replace gives the winner its next key, or nil.
-func (t *tournament) replace(key []byte) {
-	winner := player{t.losers[0].stream, t.head(key)}
+// replace gives the winner its next key, which shares so much with the one that it had, or nil.
+func (t *tournament) replace(key []byte, shared int) {
+	winner := player{t.losers[0].stream, code(key, shared)}
 	t.keys[winner.stream] = key
 	for node := (winner.stream + uint64(len(t.keys))) / 2; node > 0; node /= 2 {
 		loser := &t.losers[node]
-		_, upset := bits.Sub64(loser.head, winner.head, 0)
-		if loser.head == winner.head && t.beats(loser.stream, winner.stream) {
-			upset = 1
+		if loser.code == winner.code {
+			winner, *loser = t.breakTie(winner, *loser)
+			continue
 		}
 		// After an upset the two change places. A branch here would be guessed wrong half the time.
-		stream, head := (loser.stream^winner.stream)&-upset, (loser.head^winner.head)&-upset
-		*loser, winner = player{loser.stream ^ stream, loser.head ^ head}, player{winner.stream ^ stream, winner.head ^ head}
+		_, upset := bits.Sub64(loser.code, winner.code, 0)
+		stream, code := (loser.stream^winner.stream)&-upset, (loser.code^winner.code)&-upset
+		*loser, winner = player{loser.stream ^ stream, loser.code ^ code}, player{winner.stream ^ stream, winner.code ^ code}
 	}
 	t.losers[0] = winner
 }

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
-// The keys are made of the two bytes that a head could take for padding, or for a stream's end.
+// The keys are made of the two bytes that a code could take for padding, or for a stream's end.
 func TestTournamentIsAStableSort(t *testing.T) {
 	t.Parallel()
 	type pick struct {
@@ -18,7 +20,7 @@ func TestTournamentIsAStableSort(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 300 {
-		prefix := []byte("shared")[:random.IntN(7)]
+		prefix := make([]byte, lastColumn*columnBytes)[:[]int{0, 1, 5, 6, lastColumn*columnBytes - 7}[random.IntN(5)]]
 		streams := make([][][]byte, random.IntN(20))
 		var want, got []pick
 		for i := range streams {
@@ -38,10 +40,10 @@ func TestTournamentIsAStableSort(t *testing.T) {
 		for _, stream := range streams {
 			firsts = append(firsts, stream[0])
 		}
-		order := newTournament(firsts, len(prefix))
+		order := newTournament(firsts)
 		for i, more := order.winner(); more; i, more = order.winner() {
 			got, streams[i] = append(got, pick{streams[i][0], i}), streams[i][1:]
-			order.replace(streams[i][0])
+			order.replace(streams[i][0], keys.Shared(got[len(got)-1].key, streams[i][0]))
 		}
 		require.Equal(t, want, got)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -156,12 +157,13 @@ func sweep(ctx context.Context, src pack.Source, layers []*chainpb.Layer, unitBy
 		firsts[i] = cursors[i].key()
 	}
 	// This drains every cursor. After a failure the others soon fail too, since their context has ended.
-	order := newTournament(firsts, 0)
+	order := newTournament(firsts)
 	for i, more := order.winner(); more; i, more = order.winner() {
 		c := &cursors[i]
 		visit(c.refs[0])
+		last := c.key()
 		c.refs = c.refs[1:]
-		order.replace(c.key())
+		order.replace(c.key(), keys.Shared(last, c.key()))
 	}
 	return group.Wait()
 }

@@ -3,9 +3,11 @@ package pack
 import (
 	"bytes"
 	"context"
+	"math"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/sheet"
@@ -22,6 +24,8 @@ const prefetchBytes = 320
 type Reader struct {
 	// Entry is the current version. Its slices are valid until the next call of Next.
 	Entry rows.Entry
+	// Shared is how much its key has in common with that of the version before.
+	Shared int
 
 	want   span.Set
 	blocks *feed
@@ -45,6 +49,7 @@ func NewReader(ctx context.Context, src Source, root []*chainpb.Ref, want span.S
 
 // Next moves to the next version. When it returns false, Err tells a failure from the end.
 func (r *Reader) Next() bool {
+	r.Shared = math.MaxInt
 	for len(r.want) > 0 && r.err == nil {
 		switch {
 		case len(r.rest) == 0 && r.read == r.sheet.Len():
@@ -89,7 +94,7 @@ func (r *Reader) nextInRows() bool {
 		r.err = damaged(r.ref, "holds keys outside its bounds")
 		return false
 	}
-	r.rest = rest
+	r.rest, r.Shared = rest, min(r.Shared, keys.Shared(lastKey, e.Key))
 	prefetch.Slice(rest[:min(len(rest), prefetchBytes)])
 	return true
 }

@@ -78,7 +78,7 @@ func (w *Writer) endSheet() {
 func (r *Reader) nextInSheet() bool {
 	if r.read < r.sheet.Len() {
 		r.sheet.Read(r.read, &r.Entry)
-		r.read++
+		r.read, r.Shared = r.read+1, min(r.Shared, r.sheet.Shared(r.read))
 		r.sheet.Prefetch(&r.Entry, r.read)
 		return true
 	}
@@ -101,7 +101,7 @@ func (r *Reader) nextInSheet() bool {
 	case !bounds.Contains(r.sheet.Key(0)) || !bounds.Contains(r.sheet.LastKey()):
 		r.err = damaged(r.ref, "holds keys outside its bounds")
 	}
-	r.read = 1
+	r.read, r.Shared = 1, min(r.Shared, keys.Shared(lastKey, r.Entry.Key))
 	return r.err == nil
 }
 

@@ -7,10 +7,10 @@ package sheet
 import (
 	"encoding/binary"
 
-	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
@@ -61,6 +61,7 @@ type version struct {
 	imported         uint64
 	key, keyEnd      uint32
 	value, valueEnd  uint32
+	shared           uint32
 	deleted, notLive bool
 }
 
@@ -128,7 +129,7 @@ func (s *Sheet) parse(heads []byte) (wellFormed bool) {
 		}
 		before := timestamp
 		timestamp += distance>>1 ^ -(distance & 1)
-		v := version{timestamp: timestamp, imported: imported, deleted: size&deletedFlag != 0}
+		v := version{timestamp: timestamp, imported: imported, shared: uint32(shared), deleted: size&deletedFlag != 0}
 		switch {
 		case own == 0 && shared > 0 && shared == uint64(len(previous)) && timestamp < before:
 			v.key, v.notLive = uint32(len(keys)-len(previous)), true
@@ -162,6 +163,9 @@ func (s *Sheet) Key(i int) []byte {
 	v := &s.versions[i]
 	return s.keys[v.key:v.keyEnd:v.keyEnd]
 }
+
+// Shared returns how much that key has in common with the one before.
+func (s *Sheet) Shared(i int) int { return int(s.versions[i].shared) }
 
 // LastKey returns that of the last version.
 func (s *Sheet) LastKey() []byte { return s.Key(s.Len() - 1) }
