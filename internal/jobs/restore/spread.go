@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
 	"github.com/tallowmere/waybill/internal/base/panics"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/dispatch"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -33,11 +34,26 @@ func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
 	return cmp.Or(r.Limits.UnitBytes, archive.UnitBytes(plan, total, len(r.DB.Router().Stores())*r.Limits.Merges))
 }
 
+// sheetScale returns that of wire.RestoreUnitRequest, for total bytes of a plan. Each block becomes a table, and a store
+// that gets too many writes them again to join them. Small blocks take less memory, and are sooner on their way.
+func (r *run) sheetScale(ctx context.Context, total uint64) (uint32, error) {
+	const bytesPerStep, largest = 4 << 30, 4
+	if has, err := r.Has(ctx, protocol.Sheets); !has || r.req.ReplaceSpan {
+		return 0, err
+	}
+	return uint32(min(1+total/uint64(max(len(r.DB.Router().Stores()), 1))/bytesPerStep, largest)), nil
+}
+
 // mergeAll has the nodes merge whatever is not done yet. Progress is kept as keys, so it holds however
 // a later owner cuts its units.
 func (r *run) mergeAll(ctx context.Context, store blob.Store, plan *chainpb.Plan, sections []archive.Unit) error {
 	p := &progress{run: r, total: archive.Total(sections), narrower: archive.NewNarrower(store), saver: job.NewSaver(r.Limits.SaveEvery)}
 	done, unitBytes := chainpb.Set(r.saved.Done), r.unitBytes(plan, p.total)
+	scale, err := r.sheetScale(ctx, p.total)
+	if err != nil {
+		return err
+	}
+	p.scale = scale
 	p.report(0)
 	limits := dispatch.Limits{PerNode: r.Limits.Merges, Share: true, Patience: r.Limits.Patience}
 	if r.stretch != nil {
@@ -107,7 +123,9 @@ func (p *progress) tasks(ctx context.Context, plan *chainpb.Plan, units []archiv
 // progress adds finished units to a run's checkpoint.
 type progress struct {
 	*run
-	total    uint64
+	total uint64
+	// scale is the units' SheetScale.
+	scale    uint32
 	saver    *job.Saver
 	narrower *archive.Narrower
 	merged   atomic.Uint64
@@ -124,7 +142,7 @@ func (p *progress) merge(ctx context.Context, conn grpc.ClientConnInterface, pla
 	req := &wire.RestoreUnitRequest{Url: p.req.Url, Plan: p.narrower.Clip(ctx, plan, unit.Span), IntoPrefix: p.req.IntoPrefix}
 	req.SumOriginal, req.Mirror = p.sumsOriginal(), mirrorOf(p.stretch, unit.Span)
 	if !p.req.DryRun {
-		req.Import = p.handle.ID()
+		req.Import, req.SheetScale = p.handle.ID(), p.scale
 	}
 	sum, err := wire.NewRestoreWorkerClient(conn).RestoreUnit(ctx, req)
 	if err != nil {
