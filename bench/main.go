@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -124,6 +125,9 @@ func (b *bench) chainCommand(name, short string, run func(context.Context, chain
 			if o.Links < 2 || o.Repeats < 1 || o.Times < 0 || o.Churn*float64(b.rows) < 1 {
 				return errors.New("--links must be at least 2, --repeats and --churn positive, and --times not negative")
 			}
+			if !slices.Contains(chains.Values, o.Values) {
+				return fmt.Errorf("--values must be one of %q", chains.Values)
+			}
 			o.Config, o.Rows, o.Seed = b.Config, b.rows, b.seed
 			return run(cmd.Context(), o)
 		},
@@ -131,6 +135,7 @@ func (b *bench) chainCommand(name, short string, run func(context.Context, chain
 	flags := cmd.Flags()
 	flags.IntVar(&o.Links, "links", o.Links, "the chain's length")
 	flags.Float64Var(&o.Churn, "churn", 1.5, "how many times the full backup all the increments hold")
+	flags.StringVar(&o.Values, "values", chains.Values[0], "for heavychain and longchain: twice (random bytes twice over), noise or text")
 	flags.IntVar(&o.Times, "times", o.Times, "how many random times to check")
 	flags.IntVar(&o.Repeats, "repeats", o.Repeats, "how often to time each step")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "check the random times by dry runs, as weekchain always does")

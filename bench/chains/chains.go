@@ -23,6 +23,8 @@ type Options struct {
 	Rows  int
 	Churn float64
 	Links int
+	// Values is one of [Values], for [Heavy] and [Long].
+	Values string
 	// Times is how many random times are checked, and Repeats how often each step is timed.
 	Times, Repeats int
 	// DryRun checks those times by the fingerprints of dry runs, and not row by row.

@@ -34,7 +34,7 @@ type history struct {
 }
 
 func newHistory(o Options) *history {
-	return &history{Ledger: ledger{Seed: o.Seed, Shipments: o.Rows / firstRows, Links: o.Links, Churn: o.Churn}}
+	return &history{Ledger: ledger{Seed: o.Seed, Shipments: o.Rows / firstRows, Links: o.Links, Churn: o.Churn, Values: o.Values}}
 }
 
 func (h *history) record(at waybill.Timestamp, batches ...batch) {

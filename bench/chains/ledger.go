@@ -28,6 +28,7 @@ type ledger struct {
 	Seed             uint64
 	Shipments, Links int
 	Churn            float64
+	Values           string
 }
 
 func (l ledger) parts() int { return max(minParts, (l.Shipments+partShipments-1)/partShipments) }
@@ -123,7 +124,9 @@ func appendNumber(dst []byte, n int) []byte {
 	return dst
 }
 
-// appendValue adds random bytes twice over, which compress two to one.
+// Values are the kinds of value that a ledger can have: random bytes twice over, which compress two to one; random bytes alone; and JSON.
+var Values = []string{"twice", "noise", "text"}
+
 func (l ledger) appendValue(dst []byte, shipment, slot int, version uint32) []byte {
 	size, start := 128, len(dst)
 	if slot < depots {
@@ -131,8 +134,23 @@ func (l ledger) appendValue(dst []byte, shipment, slot int, version uint32) []by
 	} else if slot == headerSlot {
 		size = 256
 	}
-	for random := rand.NewPCG(l.Seed<<32|uint64(version), uint64(shipment*slots+slot)); len(dst)-start < size/2; {
-		dst = binary.LittleEndian.AppendUint64(dst, random.Uint64())
+	random := rand.NewPCG(l.Seed<<32|uint64(version), uint64(shipment*slots+slot))
+	for len(dst)-start < size {
+		switch {
+		case l.Values == "text":
+			dst = appendField(dst, random.Uint64())
+		case l.Values == "noise" || len(dst)-start < size/2:
+			dst = binary.LittleEndian.AppendUint64(dst, random.Uint64())
+		default:
+			dst = append(dst, dst[start:]...)
+		}
 	}
-	return append(dst, dst[start:]...)
+	return dst[:start+size]
+}
+
+var fields = [...]string{`"status":"in transit",`, `"status":"held by customs",`, `"carrier":"Nordfracht",`, `"port":"Rotterdam",`, `"port":"Felixstowe",`}
+
+func appendField(dst []byte, random uint64) []byte {
+	dst = append(dst, fields[random%uint64(len(fields))]...)
+	return append(appendNumber(append(dst, `"scan":"`...), int(random>>40)), `",`...)
 }
