@@ -22,6 +22,8 @@ const (
 	NodeName      = "node"
 	BlobName      = "blob"
 	ClientName    = "client"
+	// secretName is what Kubernetes and cert-manager call the one pair in a secret, whatever its role.
+	secretName = "tls"
 )
 
 // Certs is a certificate and the authorities that it trusts. The files are read again for each new
@@ -60,8 +62,10 @@ type authorities struct {
 // Load reads the authorities, and the certificate with the given name, from a directory. A node's
 // certificate stands in for one that is missing, so that commands and a blob server run on a node's machine.
 func Load(dir, name string) (*Certs, error) {
-	if !has(dir, name) && has(dir, NodeName) {
-		name = NodeName
+	for _, standIn := range []string{NodeName, secretName} {
+		if !has(dir, name) && has(dir, standIn) {
+			name = standIn
+		}
 	}
 	first, err := read(dir, name)
 	if err != nil {

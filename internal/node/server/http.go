@@ -25,6 +25,7 @@ const maxScrapes = 16
 func (n *Node) httpRoutes() map[string]http.Handler {
 	registry := n.metrics()
 	return map[string]http.Handler{
+		"GET /live":                n.guard(anyone, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") }),
 		"GET /ready":               n.guard(anyone, n.serveReady),
 		"GET /metrics":             n.guard(watching, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
 		"/v1/get":                  n.guard(reading, n.serveAPI),

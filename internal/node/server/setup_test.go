@@ -189,6 +189,7 @@ func TestHTTPBeforeAndAfterInit(t *testing.T) {
 	}
 	c.Launch(0)
 	expect("GET", "/ready", "", http.StatusServiceUnavailable, "waybill init")
+	expect("GET", "/live", "", http.StatusOK, "live")
 	expect("POST", "/v1/get", `{"key":"k"}`, http.StatusServiceUnavailable, `"unavailable"`)
 	require.NoError(t, c.Init(0))
 	c.AwaitReady(0)

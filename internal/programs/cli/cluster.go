@@ -20,7 +20,7 @@ func clusterCommands(a *app) []*cobra.Command {
 }
 
 func initCommand(a *app) *cobra.Command {
-	var assumeNew bool
+	var assumeNew, ifNeeded bool
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Found a cluster on nodes that have just been started",
@@ -46,12 +46,20 @@ A node with no join list needs --assume-new, unless its address is on loopback a
 				options = append(options, waybill.AssumeNew())
 			}
 			cluster, err := waybill.Init(ctx, endpoints, options...)
+			if ifNeeded && api.HasCode(err, api.Code_REFUSED) {
+				// Other refusals, such as of nodes that belong to two clusters, stand.
+				if db, notOpened := a.open(ctx); notOpened == nil {
+					defer db.Close()
+					return a.print(map[string]string{"cluster": db.Cluster()}, "cluster %s is initialised already", db.Cluster())
+				}
+			}
 			if err != nil {
 				return unknownIfUnanswered(err)
 			}
 			return a.print(map[string]string{"cluster": cluster}, "initialised cluster %s", cluster)
 		}),
 	}
+	cmd.Flags().BoolVar(&ifNeeded, "if-needed", false, "exit 0 if the nodes have a cluster already")
 	cmd.Flags().BoolVar(&assumeNew, "assume-new", false, "do not wait for nodes that are off, because none has ever had a cluster")
 	return cmd
 }

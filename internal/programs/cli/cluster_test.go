@@ -71,7 +71,10 @@ func TestStartInitAndRestart(t *testing.T) {
 	s, store := shell{t: t, endpoints: listener.Addr().String()}, filepath.Join(t.TempDir(), "new", "store")
 	interrupt := startNode(t, store, s.endpoints)
 	require.NoError(t, listener.Close())
-	require.Len(t, s.fields("init")["cluster"], 16)
+	cluster := s.fields("init", "--if-needed")["cluster"]
+	require.Len(t, cluster, 16)
+	s.fails(1, "refused", "init")
+	require.Equal(t, cluster, s.fields("init", "--if-needed")["cluster"])
 	s.ok("put", "k", "v")
 	require.Contains(t, s.fails(1, "refused", "start", "--store", store, "--listen", "127.0.0.1:0"), "another node may be running")
 	require.Zero(t, interrupt())
