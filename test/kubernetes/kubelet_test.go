@@ -133,7 +133,8 @@ func (k *kubelet) runPod(life context.Context, p pod, address string) error {
 	if err := unmount(); err != nil {
 		return err
 	}
-	if <-life.Done(); ctx.Err() == nil {
+	<-life.Done()
+	if ctx.Err() == nil {
 		// A pod that has ended goes without this, and its name may be another's by then.
 		_, _ = try(ctx, "", "kubectl", "delete", "pods", "--field-selector=status.phase!=Running,status.phase!=Pending,metadata.name="+name, "--force", "--wait=false")
 	}

@@ -95,7 +95,9 @@ func nextToReplace(sets []statefulSet, pods []pod) (*pod, error) {
 	return nil, fmt.Errorf("not ready: %s", strings.Join(unready, ", "))
 }
 
-func (p *pod) ready() bool { return p.runs() && slices.Contains(p.Status.Conditions, condition{"Ready", "True"}) }
+func (p *pod) ready() bool {
+	return p.runs() && slices.Contains(p.Status.Conditions, condition{"Ready", "True"})
+}
 
 func (p *pod) runs() bool {
 	for _, container := range p.Status.ContainerStatuses {
