@@ -24,6 +24,8 @@ type Archive struct {
 	pathOf  func(name string) string
 	store   blob.Store
 	catalog chain.Catalog
+	// open reaches the URLs that exports go to.
+	open blob.Opener
 	// incomplete says why a chain was cut short whose files may all be sound.
 	incomplete error
 }
@@ -55,7 +57,7 @@ func openArchive(ctx context.Context, url string, open blob.Opener) (*Archive, e
 	if err != nil {
 		return nil, err
 	}
-	a.incomplete = a.catalog.EndAtPromotion(blob.SaysNeverStandby(url))
+	a.open, a.incomplete = open, a.catalog.EndAtPromotion(blob.SaysNeverStandby(url))
 	return a, nil
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
-// ImportFiles is [DB.ImportRows] for CSV and JSON Lines files, plain or compressed. This program reads
+// ImportFiles is [DB.ImportRows] for Parquet files, and for CSV and JSON Lines, plain or compressed. This program reads
 // local files, and the cluster reads those named by an s3:// URL, with its own credentials.
 // A file that changes before its last reading has ended fails the import.
 //
@@ -117,7 +117,9 @@ func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo
 		group.Go(func() error {
 			file := input.OpenUnchanged(ctx, files[i], found[files[i]])
 			defer file.Close()
-			return format.Read(source.Input{Index: uint32(i), Name: in.Name, Emit: emit, MayBeCut: mayBeCut(found[files[i]], spec)}, file)
+			return format.Read(source.Input{
+				Index: uint32(i), Name: in.Name, Emit: emit, MayBeCut: mayBeCut(found[files[i]], spec), Seek: input.Seeker(ctx, files[i], found[files[i]]),
+			}, file)
 		})
 	}
 	return group.Wait()

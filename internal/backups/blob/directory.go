@@ -23,7 +23,7 @@ func IsDirectory(raw string) bool { return strings.HasPrefix(strings.ToLower(raw
 // OpenDirectory returns a store that only reads the files under file:///ABSOLUTE/PATH or file://RELATIVE/PATH, and
 // whether the URL has encrypt=true. No [Opener] takes such a URL, since a caller must not name a node's files.
 func OpenDirectory(raw string) (store Store, encrypted bool, err error) {
-	rest, query, hasOptions := strings.Cut(raw[len("file:"):], "?")
+	rest, query, hasOptions := strings.Cut(raw, "?")
 	for option := range strings.SplitSeq(query, "&") {
 		if option == "encrypt=true" {
 			encrypted = true
@@ -31,7 +31,16 @@ func OpenDirectory(raw string) (store Store, encrypted bool, err error) {
 			return nil, false, badURL("the only options of file:// are encrypt=true and never_standby=true")
 		}
 	}
-	dir := strings.TrimPrefix(rest, "//")
+	dir := DirectoryPath(rest)
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return nil, false, api.Errorf(api.Code_INVALID, "%q is no directory that this process can read: write file:///ABSOLUTE/PATH or file://RELATIVE/PATH", dir)
+	}
+	return directory{os.DirFS(dir), dir}, encrypted, nil
+}
+
+// DirectoryPath returns the path of a file: URL that has no options.
+func DirectoryPath(raw string) string {
+	dir := strings.TrimPrefix(raw[len("file:"):], "//")
 	if after, ok := strings.CutPrefix(dir, "localhost/"); ok {
 		dir = "/" + after
 	}
@@ -39,10 +48,7 @@ func OpenDirectory(raw string) (store Store, encrypted bool, err error) {
 	if unescaped, err := url.PathUnescape(dir); err == nil {
 		dir = unescaped
 	}
-	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
-		return nil, false, api.Errorf(api.Code_INVALID, "%q is no directory that this process can read: write file:///ABSOLUTE/PATH or file://RELATIVE/PATH", dir)
-	}
-	return directory{os.DirFS(dir), dir}, encrypted, nil
+	return dir
 }
 
 type directory struct {

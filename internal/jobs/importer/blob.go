@@ -41,9 +41,11 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 				return err
 			}
 			sum := crc32.NewIEEE()
-			err = format.ReadIn(ctx, s.room, source.Input{Index: req.Input, Name: req.Url, Emit: emit},
-				io.TeeReader(object, io.MultiWriter(sum, payer{ctx, s.cfg.Protocol.Throttle})))
-			input.Checksum = sum.Sum32()
+			pay := payer{ctx, s.cfg.Protocol.Throttle}
+			pieces := &objectPieces{of: object, ctx: ctx, pay: pay}
+			err = format.ReadIn(ctx, s.room, source.Input{Index: req.Input, Name: req.Url, Emit: emit, Seek: pieces.seek},
+				io.TeeReader(object, io.MultiWriter(sum, pay)))
+			input.Checksum = sum.Sum32() + pieces.sum.Load()
 			return err
 		},
 		progress: func(rows uint64) {
@@ -75,7 +77,7 @@ type objectReader struct {
 	piece  []byte
 }
 
-func openObject(ctx context.Context, open blob.Opener, url string) (io.Reader, error) {
+func openObject(ctx context.Context, open blob.Opener, url string) (*objectReader, error) {
 	location, err := blob.ParseURL(url)
 	if err != nil {
 		return nil, err

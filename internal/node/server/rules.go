@@ -100,6 +100,7 @@ var rules = map[string]rule{
 	api.Backups_RemoveSchedule_FullMethodName:  ordering,
 	api.Backups_GetLastLink_FullMethodName:     inspecting,
 	api.Backups_ListSchedules_FullMethodName:   inspecting,
+	api.Exports_StartExport_FullMethodName:     ordering,
 	api.Restores_StartRestore_FullMethodName:   ordering,
 
 	api.Standby_StartStandby_FullMethodName:   ordering,

@@ -42,7 +42,7 @@ func importCommands(a *app) []*cobra.Command {
 			return a.print(apijson.Object{}, "import %s aborted, and its rows cleared", id)
 		})),
 	})
-	return []*cobra.Command{group, purgeCommand(a)}
+	return []*cobra.Command{group, purgeCommand(a), exportCommand(a)}
 }
 
 func importRunCommand(a *app) *cobra.Command {
@@ -54,8 +54,9 @@ func importRunCommand(a *app) *cobra.Command {
 	var unchangedSince *timeFlag
 	cmd := &cobra.Command{
 		Use:   "run FILE...",
-		Short: "Import CSV or JSON Lines files, plain or compressed, local or at s3:// URLs",
-		Long: `Import CSV or JSON Lines files, plain or in gzip, bzip2 or zstd, local or at s3:// URLs. The name - is standard input.
+		Short: "Import CSV, JSON Lines or Parquet files, local or at s3:// URLs",
+		Long: `Import Parquet files, or CSV or JSON Lines, plain or in gzip, bzip2 or zstd, local or at s3:// URLs.
+The name - is standard input.
 A pipe ends alike whether its producer has finished or died, so it needs --rows, --hold or --trust-pipe.
 --from-command runs the producer itself, and commits only if that succeeds.
 
@@ -147,7 +148,7 @@ A record whose field deleted is true, or that meets --delete-if, deletes its key
 	flags.BoolVar(&opts.Hold, "hold", false, "ingest the rows but leave the import undecided, for a day at most")
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the files and count their rows, and change nothing")
 	flags.BoolVar(&opts.Detach, "detach", false, "print the job's ID and return once the cluster has all the input")
-	flags.StringVar(&opts.Format, "format", "", "`csv|jsonl` (default by each file's name, or else its start)")
+	flags.StringVar(&opts.Format, "format", "", "`csv|jsonl|parquet` (default by each file's name, or else its start)")
 	flags.StringVar(&opts.Delimiter, "delimiter", "", "the `CHARACTER` between CSV fields (default the header's: comma, semicolon, tab or bar)")
 	flags.StringVar(&opts.Quoting, "quoting", "", "`on|off`: whether quotes enclose CSV fields or are plain text (default on, refusing what looks like stray quotes)")
 	flags.Uint32Var(&opts.HeaderLine, "header-line", 0, "the header of CSV files is their line `N` (default the only line that can be)")

@@ -26,6 +26,8 @@ const (
 type Room struct {
 	parseBytes, windowBytes int64
 	parsing                 *semaphore.Weighted
+	// own says that only one file uses the room, which is then no node's.
+	own bool
 	// Each zstd decoder counts as the largest window, since any later frame of its file may ask for that.
 	decoding *semaphore.Weighted
 

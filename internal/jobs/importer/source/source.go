@@ -1,4 +1,4 @@
-// Package source reads import files, CSV or JSON Lines, into batches of rows.
+// Package source reads import files, CSV, JSON Lines or Parquet, into batches of rows.
 //
 // The client runs it over local files and nodes run it over blobs, so both read alike. It accepts
 // files as spreadsheets and editors save them, and where it cannot be sure of a file's meaning it
@@ -46,6 +46,9 @@ type Input struct {
 	Emit func(*api.ImportRows) error
 	// MayBeCut says that the input is a pipe, and that nobody will say whether its producer finished.
 	MayBeCut bool
+	// Seek, unless nil, lets read go through the file in any order, as Parquet needs, and from several goroutines.
+	// It fails if the file changes meanwhile.
+	Seek func(read func(file io.ReaderAt, size int64) error) error
 
 	// converted says that the file is not in UTF-8.
 	converted bool
@@ -54,8 +57,13 @@ type Input struct {
 	ctx  context.Context
 }
 
-// Place names a line of an input in a message.
-func Place(name string, line uint64) string { return fmt.Sprintf("%s line %d", name, line) }
+// Place names a line of an input, or a row of a Parquet file, in a message.
+func Place(name string, line uint64) string {
+	if namedParquet(name) {
+		return fmt.Sprintf("%s row %d", name, line)
+	}
+	return fmt.Sprintf("%s line %d", name, line)
+}
 
 func (in Input) errorAt(line uint64, cause error) error {
 	return api.Errorf(api.Code_INVALID, "%s: %v", Place(in.Name, line), cause)
@@ -98,8 +106,8 @@ type Format struct {
 // NewFormat checks a format, which may be nil.
 func NewFormat(spec *api.ImportFormat) (*Format, error) {
 	f := &Format{syntax: spec.GetSyntax(), quoting: spec.GetQuoting(), delimiters: []rune{',', ';', '\t', '|'}, encoding: encoding.Nop}
-	if f.syntax != "" && f.syntax != "csv" && f.syntax != "jsonl" {
-		return nil, api.Errorf(api.Code_INVALID, "the format %q is neither csv nor jsonl", f.syntax)
+	if !slices.Contains([]string{"", "csv", "jsonl", "parquet"}, f.syntax) {
+		return nil, api.Errorf(api.Code_INVALID, "the format %q is none of csv, jsonl and parquet", f.syntax)
 	}
 	if f.quoting != "" && f.quoting != quotingOn && f.quoting != quotingOff {
 		return nil, api.Errorf(api.Code_INVALID, "the quoting %q is neither on nor off", f.quoting)
@@ -135,6 +143,7 @@ func NewFormat(spec *api.ImportFormat) (*Format, error) {
 // Read emits every row of a file, within room of its own.
 func (f *Format) Read(in Input, file io.Reader) error {
 	room := NewRoom(maxFieldBytes, 0, 0)
+	room.own = true
 	defer room.dropIdle()
 	return f.ReadIn(context.Background(), room, in, file)
 }
@@ -142,7 +151,15 @@ func (f *Format) Read(in Input, file io.Reader) error {
 // ReadIn is Read within room that other files share. Their Emit must not wait for this file.
 func (f *Format) ReadIn(ctx context.Context, room *Room, in Input, file io.Reader) error {
 	in.ctx, in.room = ctx, room
-	plain, err := decompress(in, &arriving{file, in, time.Now()})
+	buffered := bufio.NewReaderSize(&arriving{file, in, time.Now()}, headBytes)
+	start, err := peek(buffered, len(parquetStart)+1)
+	if err != nil {
+		return in.readError(err)
+	}
+	if f.syntax == "parquet" || f.syntax == "" && (startsAsParquet(start) || namedParquet(in.Name)) {
+		return readParquet(in, f.mapping)
+	}
+	plain, err := decompress(in, buffered)
 	if err != nil {
 		return in.readError(err)
 	}
@@ -240,8 +257,8 @@ func explainForeign(line []byte) error {
 		return errors.New("this is compressed with xz; unpack it, or use gzip, bzip2 or zstd")
 	case bytes.HasPrefix(line, []byte("\xd0\xcf\x11\xe0")):
 		return errors.New("this is a workbook; save it as CSV")
-	case bytes.HasPrefix(line, []byte("PAR1\x15")):
-		return errors.New("this is a Parquet file; export it as CSV or JSON Lines")
+	case startsAsParquet(line):
+		return errors.New("this is Parquet; give it uncompressed, and with no other --format")
 	case bytes.IndexByte(line, 0) >= 0:
 		return errors.New("it has NUL bytes, so it is binary or UTF-16 with no byte-order mark; for the latter, pass --encoding utf-16le or utf-16be")
 	case bytes.IndexByte(bytes.TrimSpace(line), '\r') >= 0:

@@ -1,0 +1,4 @@
+package api
+
+// KindExport is the Job.Kind of exports to Parquet.
+const KindExport = "export"
