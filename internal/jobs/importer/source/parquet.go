@@ -121,7 +121,7 @@ func (f *parquetFile) open(size int64) (err error) {
 		return api.Errorf(api.Code_INVALID, "%s: %v", f.in.Name, err)
 	}
 	// The size of a read is fixed when a file is opened, and depends on how many columns are needed.
-	f.readBytes = max(readAheadBytes/max(len(f.leaves), 1), minReadBytes)
+	f.readBytes = max(int(min(size, readAheadBytes))/max(len(f.leaves), 1), minReadBytes)
 	if f.file, err = parquet.OpenFile(f.source, size, append(options, parquet.ReadBufferSize(f.readBytes))...); err != nil {
 		return damage{err}
 	}
