@@ -90,8 +90,10 @@ type Call struct {
 	// Answered with timestamp.
 	Now *NowRequest `protobuf:"bytes,9,opt,name=now,proto3" json:"now,omitempty"`
 	// Answered with a timestamp to scan the span as of, and the cursor from which its changes go on after that.
-	Cursor        *CursorRequest `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Step          *Step          `protobuf:"bytes,11,opt,name=step,proto3" json:"step,omitempty"`
+	Cursor *CursorRequest `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Step   *Step          `protobuf:"bytes,11,opt,name=step,proto3" json:"step,omitempty"`
+	// One page, answered with lookup. It takes no for_txn.
+	Lookup        *LookupRequest `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Call) GetStep() *Step {
 	return nil
 }
 
+func (x *Call) GetLookup() *LookupRequest {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
+}
+
 type CursorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -272,7 +281,7 @@ func (x *CursorRequest) GetStamp() string {
 	return ""
 }
 
-// Step is the next thing that a transaction does: first its writes, and then at most one of keys, scan, name and commit.
+// Step is the next thing that a transaction does: first its writes, and then at most one of keys, scan, lookup, name and commit.
 // A transaction takes one step at a time. Any error ends it, and unless that is OUTCOME_UNKNOWN or TOO_OLD it applied nothing.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +303,9 @@ type Step struct {
 	// of its run's txn_id, which makes the outcome final.
 	Commit bool `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Ends the transaction, even while another step is under way. This call gets no answer.
-	Abandon       bool `protobuf:"varint,9,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	Abandon bool `protobuf:"varint,9,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	// One page, answered with lookup. It takes no as_of. A node before protocol 7 ignores it, and its answer has none.
+	Lookup        *LookupRequest `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +401,13 @@ func (x *Step) GetAbandon() bool {
 		return x.Abandon
 	}
 	return false
+}
+
+func (x *Step) GetLookup() *LookupRequest {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
 }
 
 // Answers may have none, and only show that the node is there.
@@ -611,7 +629,8 @@ type Answer struct {
 	Hint  *Hint `protobuf:"bytes,12,opt,name=hint,proto3" json:"hint,omitempty"`
 	// Goes with the timestamp of a scan, a now or a cursor, and with the as_of of a get or a count.
 	// A step needs none, since its transaction stays with this node.
-	Stamp         string `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp         string          `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Lookup        *LookupResponse `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +756,13 @@ func (x *Answer) GetStamp() string {
 	return ""
 }
 
+func (x *Answer) GetLookup() *LookupResponse {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
+}
+
 // Hint says which node serves some keys without a second hop. A wrong one costs only time.
 type Hint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -797,7 +823,7 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x0fapi/batch.proto\x12\n" +
 	"waybill.v1\x1a\x0fapi/error.proto\x1a\fapi/kv.proto\"/\n" +
 	"\x05Calls\x12&\n" +
-	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\xc9\x03\n" +
+	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\xfc\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -812,11 +838,12 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x03now\x18\t \x01(\v2\x16.waybill.v1.NowRequestR\x03now\x121\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\v2\x19.waybill.v1.CursorRequestR\x06cursor\x12$\n" +
-	"\x04step\x18\v \x01(\v2\x10.waybill.v1.StepR\x04step\"c\n" +
+	"\x04step\x18\v \x01(\v2\x10.waybill.v1.StepR\x04step\x121\n" +
+	"\x06lookup\x18K \x01(\v2\x19.waybill.v1.LookupRequestR\x06lookup\"c\n" +
 	"\rCursorRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"\xa1\x02\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"\xd4\x02\n" +
 	"\x04Step\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1b\n" +
 	"\tread_only\x18\x02 \x01(\bR\breadOnly\x124\n" +
@@ -827,7 +854,8 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x04scan\x18\x06 \x01(\v2\x17.waybill.v1.ScanRequestR\x04scan\x12\x12\n" +
 	"\x04name\x18\a \x01(\fR\x04name\x12\x16\n" +
 	"\x06commit\x18\b \x01(\bR\x06commit\x12\x18\n" +
-	"\aabandon\x18\t \x01(\bR\aabandon\"\x8e\x02\n" +
+	"\aabandon\x18\t \x01(\bR\aabandon\x121\n" +
+	"\x06lookup\x18K \x01(\v2\x19.waybill.v1.LookupRequestR\x06lookup\"\x8e\x02\n" +
 	"\aAnswers\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.waybill.v1.AnswerR\aanswers\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -844,7 +872,7 @@ const file_api_batch_proto_rawDesc = "" +
 	"\treceiving\x18\x02 \x01(\bR\treceiving\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\bR\x06cutOff\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\"\n" +
-	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\xab\x03\n" +
+	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\xdf\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12(\n" +
@@ -859,7 +887,8 @@ const file_api_batch_proto_rawDesc = "" +
 	" \x01(\tR\x05txnId\x12\x14\n" +
 	"\x05again\x18\v \x01(\bR\x05again\x12$\n" +
 	"\x04hint\x18\f \x01(\v2\x10.waybill.v1.HintR\x04hint\x12\x14\n" +
-	"\x05stamp\x18\r \x01(\tR\x05stamp\"C\n" +
+	"\x05stamp\x18\r \x01(\tR\x05stamp\x122\n" +
+	"\x06lookup\x18K \x01(\v2\x1a.waybill.v1.LookupResponseR\x06lookup\"C\n" +
 	"\x04Hint\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node2=\n" +
@@ -894,12 +923,14 @@ var file_api_batch_proto_goTypes = []any{
 	(*TxnRequest)(nil),        // 11: waybill.v1.TxnRequest
 	(*TxnStatusRequest)(nil),  // 12: waybill.v1.TxnStatusRequest
 	(*NowRequest)(nil),        // 13: waybill.v1.NowRequest
-	(*KeySpan)(nil),           // 14: waybill.v1.KeySpan
-	(*TxnRequest_Write)(nil),  // 15: waybill.v1.TxnRequest.Write
-	(*Error)(nil),             // 16: waybill.v1.Error
-	(*KeyValue)(nil),          // 17: waybill.v1.KeyValue
-	(*TxnResponse)(nil),       // 18: waybill.v1.TxnResponse
-	(*TxnStatusResponse)(nil), // 19: waybill.v1.TxnStatusResponse
+	(*LookupRequest)(nil),     // 14: waybill.v1.LookupRequest
+	(*KeySpan)(nil),           // 15: waybill.v1.KeySpan
+	(*TxnRequest_Write)(nil),  // 16: waybill.v1.TxnRequest.Write
+	(*Error)(nil),             // 17: waybill.v1.Error
+	(*KeyValue)(nil),          // 18: waybill.v1.KeyValue
+	(*TxnResponse)(nil),       // 19: waybill.v1.TxnResponse
+	(*TxnStatusResponse)(nil), // 20: waybill.v1.TxnStatusResponse
+	(*LookupResponse)(nil),    // 21: waybill.v1.LookupResponse
 }
 var file_api_batch_proto_depIdxs = []int32{
 	1,  // 0: waybill.v1.Calls.calls:type_name -> waybill.v1.Call
@@ -911,25 +942,28 @@ var file_api_batch_proto_depIdxs = []int32{
 	13, // 6: waybill.v1.Call.now:type_name -> waybill.v1.NowRequest
 	2,  // 7: waybill.v1.Call.cursor:type_name -> waybill.v1.CursorRequest
 	3,  // 8: waybill.v1.Call.step:type_name -> waybill.v1.Step
-	14, // 9: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
-	15, // 10: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
-	9,  // 11: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
-	6,  // 12: waybill.v1.Answers.answers:type_name -> waybill.v1.Answer
-	5,  // 13: waybill.v1.Answers.beat:type_name -> waybill.v1.Beat
-	16, // 14: waybill.v1.Answer.error:type_name -> waybill.v1.Error
-	17, // 15: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
-	14, // 16: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
-	18, // 17: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
-	19, // 18: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
-	7,  // 19: waybill.v1.Answer.hint:type_name -> waybill.v1.Hint
-	14, // 20: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
-	0,  // 21: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
-	4,  // 22: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
-	22, // [22:23] is the sub-list for method output_type
-	21, // [21:22] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 9: waybill.v1.Call.lookup:type_name -> waybill.v1.LookupRequest
+	15, // 10: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
+	16, // 11: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
+	9,  // 12: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
+	14, // 13: waybill.v1.Step.lookup:type_name -> waybill.v1.LookupRequest
+	6,  // 14: waybill.v1.Answers.answers:type_name -> waybill.v1.Answer
+	5,  // 15: waybill.v1.Answers.beat:type_name -> waybill.v1.Beat
+	17, // 16: waybill.v1.Answer.error:type_name -> waybill.v1.Error
+	18, // 17: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
+	15, // 18: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
+	19, // 19: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
+	20, // 20: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
+	7,  // 21: waybill.v1.Answer.hint:type_name -> waybill.v1.Hint
+	21, // 22: waybill.v1.Answer.lookup:type_name -> waybill.v1.LookupResponse
+	15, // 23: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
+	0,  // 24: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
+	4,  // 25: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_batch_proto_init() }

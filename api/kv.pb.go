@@ -68,7 +68,7 @@ func (x TxnRequest_Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnRequest_Write_Kind.Descriptor instead.
 func (TxnRequest_Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11, 1, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{13, 1, 0}
 }
 
 type TxnStatusResponse_State int32
@@ -124,7 +124,7 @@ func (x TxnStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnStatusResponse_State.Descriptor instead.
 func (TxnStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // KeyValue is a key and what it holds.
@@ -665,6 +665,208 @@ func (x *ScanResponse) GetStamp() string {
 	return ""
 }
 
+// LookupRequest asks for the rows whose first fields in an index equal some values, and whose next field lies between two.
+type LookupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index string                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Each is JSON: a string in quotes, a number, true or false. An empty bound is none.
+	Equals  []string `protobuf:"bytes,2,rep,name=equals,proto3" json:"equals,omitempty"`
+	AtLeast string   `protobuf:"bytes,3,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	Below   string   `protobuf:"bytes,4,opt,name=below,proto3" json:"below,omitempty"`
+	// Zero reads the present.
+	AsOf uint64 `protobuf:"fixed64,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The most rows that this and the later pages may have. Zero means no limit.
+	Limit   uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Reverse bool   `protobuf:"varint,7,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// The last page's next. Send its read_timestamp and stamp too.
+	After string `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
+	// The one that came with as_of.
+	Stamp string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The lookup is a transaction's, so the answer has a read. The caller must be able to read all keys of the index.
+	ForTxn        bool `protobuf:"varint,10,opt,name=for_txn,json=forTxn,proto3" json:"for_txn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupRequest) Reset() {
+	*x = LookupRequest{}
+	mi := &file_api_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupRequest) ProtoMessage() {}
+
+func (x *LookupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
+func (*LookupRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LookupRequest) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetEquals() []string {
+	if x != nil {
+		return x.Equals
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetAtLeast() string {
+	if x != nil {
+		return x.AtLeast
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetBelow() string {
+	if x != nil {
+		return x.Below
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *LookupRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *LookupRequest) GetForTxn() bool {
+	if x != nil {
+		return x.ForTxn
+	}
+	return false
+}
+
+type LookupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the index's order.
+	Rows          []*KeyValue `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	ReadTimestamp uint64      `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	Stamp         string      `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Where the lookup goes on. It is empty at the end.
+	Next string `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// For TxnRequest.read_lookups.
+	Read          string `protobuf:"bytes,5,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupResponse) Reset() {
+	*x = LookupResponse{}
+	mi := &file_api_kv_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupResponse) ProtoMessage() {}
+
+func (x *LookupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
+func (*LookupResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LookupResponse) GetRows() []*KeyValue {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *LookupResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *LookupResponse) GetRead() string {
+	if x != nil {
+		return x.Read
+	}
+	return ""
+}
+
 type ChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -693,7 +895,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +907,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +920,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangesRequest) GetSpan() *KeySpan {
@@ -815,7 +1017,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +1029,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1042,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangesResponse) GetVersions() []*Version {
@@ -888,7 +1090,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1102,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1115,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Version) GetKey() []byte {
@@ -977,14 +1179,16 @@ type TxnRequest struct {
 	// Set if the run has locks. A commit gives them up. It is no part of the content that an ID names.
 	LockOwner *LockOwner `protobuf:"bytes,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	// The one that came with read_timestamp. It is no part of that content either.
-	Stamp         string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The read of each page of a lookup. If a row has entered or left that page after read_timestamp, or changed, it is a CONFLICT too.
+	ReadLookups   []string `protobuf:"bytes,10,rep,name=read_lookups,json=readLookups,proto3" json:"read_lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnRequest) Reset() {
 	*x = TxnRequest{}
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1200,7 @@ func (x *TxnRequest) String() string {
 func (*TxnRequest) ProtoMessage() {}
 
 func (x *TxnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1213,7 @@ func (x *TxnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
 func (*TxnRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TxnRequest) GetId() string {
@@ -1075,6 +1279,13 @@ func (x *TxnRequest) GetStamp() string {
 	return ""
 }
 
+func (x *TxnRequest) GetReadLookups() []string {
+	if x != nil {
+		return x.ReadLookups
+	}
+	return nil
+}
+
 // LockOwner is one run of a transaction.
 type LockOwner struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1092,7 +1303,7 @@ type LockOwner struct {
 
 func (x *LockOwner) Reset() {
 	*x = LockOwner{}
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1315,7 @@ func (x *LockOwner) String() string {
 func (*LockOwner) ProtoMessage() {}
 
 func (x *LockOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1328,7 @@ func (x *LockOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockOwner.ProtoReflect.Descriptor instead.
 func (*LockOwner) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockOwner) GetId() uint64 {
@@ -1171,7 +1382,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1394,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1407,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockRequest) GetOwner() *LockOwner {
@@ -1275,7 +1486,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1498,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1511,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockResponse) GetReadTimestamp() uint64 {
@@ -1339,7 +1550,7 @@ type TxnResponse struct {
 
 func (x *TxnResponse) Reset() {
 	*x = TxnResponse{}
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1562,7 @@ func (x *TxnResponse) String() string {
 func (*TxnResponse) ProtoMessage() {}
 
 func (x *TxnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1575,7 @@ func (x *TxnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
 func (*TxnResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TxnResponse) GetId() string {
@@ -1413,7 +1624,7 @@ type TxnStatusRequest struct {
 
 func (x *TxnStatusRequest) Reset() {
 	*x = TxnStatusRequest{}
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1636,7 @@ func (x *TxnStatusRequest) String() string {
 func (*TxnStatusRequest) ProtoMessage() {}
 
 func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1649,7 @@ func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusRequest.ProtoReflect.Descriptor instead.
 func (*TxnStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TxnStatusRequest) GetId() string {
@@ -1461,7 +1672,7 @@ type TxnStatusResponse struct {
 
 func (x *TxnStatusResponse) Reset() {
 	*x = TxnStatusResponse{}
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1684,7 @@ func (x *TxnStatusResponse) String() string {
 func (*TxnStatusResponse) ProtoMessage() {}
 
 func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1697,7 @@ func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusResponse.ProtoReflect.Descriptor instead.
 func (*TxnStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TxnStatusResponse) GetState() TxnStatusResponse_State {
@@ -1518,7 +1729,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1741,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1754,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_kv_proto_rawDescGZIP(), []int{20}
 }
 
 type NowResponse struct {
@@ -1556,7 +1767,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1779,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1792,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NowResponse) GetTimestamp() uint64 {
@@ -1610,7 +1821,7 @@ type TxnRequest_Condition struct {
 
 func (x *TxnRequest_Condition) Reset() {
 	*x = TxnRequest_Condition{}
-	mi := &file_api_kv_proto_msgTypes[20]
+	mi := &file_api_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1833,7 @@ func (x *TxnRequest_Condition) String() string {
 func (*TxnRequest_Condition) ProtoMessage() {}
 
 func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[20]
+	mi := &file_api_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1846,7 @@ func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Condition.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Condition) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *TxnRequest_Condition) GetKey() []byte {
@@ -1672,7 +1883,7 @@ type TxnRequest_Write struct {
 
 func (x *TxnRequest_Write) Reset() {
 	*x = TxnRequest_Write{}
-	mi := &file_api_kv_proto_msgTypes[21]
+	mi := &file_api_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1895,7 @@ func (x *TxnRequest_Write) String() string {
 func (*TxnRequest_Write) ProtoMessage() {}
 
 func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[21]
+	mi := &file_api_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1908,7 @@ func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Write.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Write) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11, 1}
+	return file_api_kv_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *TxnRequest_Write) GetKind() TxnRequest_Write_Kind {
@@ -1773,7 +1984,25 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\xab\x02\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\xf8\x01\n" +
+	"\rLookupRequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\tR\x05index\x12\x16\n" +
+	"\x06equals\x18\x02 \x03(\tR\x06equals\x12\x19\n" +
+	"\bat_least\x18\x03 \x01(\tR\aatLeast\x12\x14\n" +
+	"\x05below\x18\x04 \x01(\tR\x05below\x12\x13\n" +
+	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
+	"\areverse\x18\a \x01(\bR\areverse\x12\x14\n" +
+	"\x05after\x18\b \x01(\tR\x05after\x12\x14\n" +
+	"\x05stamp\x18\t \x01(\tR\x05stamp\x12\x17\n" +
+	"\afor_txn\x18\n" +
+	" \x01(\bR\x06forTxn\"\x9f\x01\n" +
+	"\x0eLookupResponse\x12(\n" +
+	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\tR\x04next\x12\x12\n" +
+	"\x04read\x18\x05 \x01(\tR\x04read\"\xab\x02\n" +
 	"\x0eChangesRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x14\n" +
@@ -1798,7 +2027,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06import\x18\x05 \x01(\x06R\x06import\x12\x16\n" +
-	"\x06author\x18\x06 \x01(\tR\x06author\"\xde\x04\n" +
+	"\x06author\x18\x06 \x01(\tR\x06author\"\x81\x05\n" +
 	"\n" +
 	"TxnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12@\n" +
@@ -1813,7 +2042,9 @@ const file_api_kv_proto_rawDesc = "" +
 	"read_spans\x18\a \x03(\v2\x13.waybill.v1.KeySpanR\treadSpans\x124\n" +
 	"\n" +
 	"lock_owner\x18\b \x01(\v2\x15.waybill.v1.LockOwnerR\tlockOwner\x12\x14\n" +
-	"\x05stamp\x18\t \x01(\tR\x05stamp\x1aK\n" +
+	"\x05stamp\x18\t \x01(\tR\x05stamp\x12!\n" +
+	"\fread_lookups\x18\n" +
+	" \x03(\tR\vreadLookups\x1aK\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -1870,10 +2101,11 @@ const file_api_kv_proto_rawDesc = "" +
 	"NowRequest\"A\n" +
 	"\vNowResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\tR\x05stamp2\xb5\x04\n" +
+	"\x05stamp\x18\x02 \x01(\tR\x05stamp2\xf6\x04\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.waybill.v1.GetRequest\x1a\x17.waybill.v1.GetResponse\x12;\n" +
-	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12<\n" +
+	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12?\n" +
+	"\x06Lookup\x12\x19.waybill.v1.LookupRequest\x1a\x1a.waybill.v1.LookupResponse\x12<\n" +
 	"\x05Count\x12\x18.waybill.v1.CountRequest\x1a\x19.waybill.v1.CountResponse\x12D\n" +
 	"\aChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x12A\n" +
 	"\x04Feed\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x126\n" +
@@ -1895,7 +2127,7 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_kv_proto_goTypes = []any{
 	(TxnRequest_Write_Kind)(0),   // 0: waybill.v1.TxnRequest.Write.Kind
 	(TxnStatusResponse_State)(0), // 1: waybill.v1.TxnStatusResponse.State
@@ -1907,20 +2139,22 @@ var file_api_kv_proto_goTypes = []any{
 	(*CountResponse)(nil),        // 7: waybill.v1.CountResponse
 	(*ScanRequest)(nil),          // 8: waybill.v1.ScanRequest
 	(*ScanResponse)(nil),         // 9: waybill.v1.ScanResponse
-	(*ChangesRequest)(nil),       // 10: waybill.v1.ChangesRequest
-	(*ChangesResponse)(nil),      // 11: waybill.v1.ChangesResponse
-	(*Version)(nil),              // 12: waybill.v1.Version
-	(*TxnRequest)(nil),           // 13: waybill.v1.TxnRequest
-	(*LockOwner)(nil),            // 14: waybill.v1.LockOwner
-	(*LockRequest)(nil),          // 15: waybill.v1.LockRequest
-	(*LockResponse)(nil),         // 16: waybill.v1.LockResponse
-	(*TxnResponse)(nil),          // 17: waybill.v1.TxnResponse
-	(*TxnStatusRequest)(nil),     // 18: waybill.v1.TxnStatusRequest
-	(*TxnStatusResponse)(nil),    // 19: waybill.v1.TxnStatusResponse
-	(*NowRequest)(nil),           // 20: waybill.v1.NowRequest
-	(*NowResponse)(nil),          // 21: waybill.v1.NowResponse
-	(*TxnRequest_Condition)(nil), // 22: waybill.v1.TxnRequest.Condition
-	(*TxnRequest_Write)(nil),     // 23: waybill.v1.TxnRequest.Write
+	(*LookupRequest)(nil),        // 10: waybill.v1.LookupRequest
+	(*LookupResponse)(nil),       // 11: waybill.v1.LookupResponse
+	(*ChangesRequest)(nil),       // 12: waybill.v1.ChangesRequest
+	(*ChangesResponse)(nil),      // 13: waybill.v1.ChangesResponse
+	(*Version)(nil),              // 14: waybill.v1.Version
+	(*TxnRequest)(nil),           // 15: waybill.v1.TxnRequest
+	(*LockOwner)(nil),            // 16: waybill.v1.LockOwner
+	(*LockRequest)(nil),          // 17: waybill.v1.LockRequest
+	(*LockResponse)(nil),         // 18: waybill.v1.LockResponse
+	(*TxnResponse)(nil),          // 19: waybill.v1.TxnResponse
+	(*TxnStatusRequest)(nil),     // 20: waybill.v1.TxnStatusRequest
+	(*TxnStatusResponse)(nil),    // 21: waybill.v1.TxnStatusResponse
+	(*NowRequest)(nil),           // 22: waybill.v1.NowRequest
+	(*NowResponse)(nil),          // 23: waybill.v1.NowResponse
+	(*TxnRequest_Condition)(nil), // 24: waybill.v1.TxnRequest.Condition
+	(*TxnRequest_Write)(nil),     // 25: waybill.v1.TxnRequest.Write
 }
 var file_api_kv_proto_depIdxs = []int32{
 	2,  // 0: waybill.v1.GetResponse.row:type_name -> waybill.v1.KeyValue
@@ -1928,42 +2162,45 @@ var file_api_kv_proto_depIdxs = []int32{
 	3,  // 2: waybill.v1.CountRequest.span:type_name -> waybill.v1.KeySpan
 	3,  // 3: waybill.v1.ScanRequest.span:type_name -> waybill.v1.KeySpan
 	2,  // 4: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
-	3,  // 5: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
-	12, // 6: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
-	22, // 7: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
-	23, // 8: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
-	3,  // 9: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
-	14, // 10: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
-	14, // 11: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
-	8,  // 12: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
-	3,  // 13: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
-	2,  // 14: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
-	2,  // 15: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
-	1,  // 16: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
-	0,  // 17: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
-	4,  // 18: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
-	8,  // 19: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
-	6,  // 20: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
-	10, // 21: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
-	10, // 22: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
-	13, // 23: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	15, // 24: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
-	18, // 25: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	20, // 26: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 27: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	9,  // 28: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	7,  // 29: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
-	11, // 30: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
-	11, // 31: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
-	17, // 32: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	16, // 33: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
-	19, // 34: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	21, // 35: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 5: waybill.v1.LookupResponse.rows:type_name -> waybill.v1.KeyValue
+	3,  // 6: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
+	14, // 7: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
+	24, // 8: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
+	25, // 9: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
+	3,  // 10: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
+	16, // 11: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
+	16, // 12: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
+	8,  // 13: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
+	3,  // 14: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
+	2,  // 15: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
+	2,  // 16: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
+	1,  // 17: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
+	0,  // 18: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
+	4,  // 19: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
+	8,  // 20: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
+	10, // 21: waybill.v1.KV.Lookup:input_type -> waybill.v1.LookupRequest
+	6,  // 22: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
+	12, // 23: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
+	12, // 24: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
+	15, // 25: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	17, // 26: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
+	20, // 27: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	22, // 28: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 29: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	9,  // 30: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	11, // 31: waybill.v1.KV.Lookup:output_type -> waybill.v1.LookupResponse
+	7,  // 32: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
+	13, // 33: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	13, // 34: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
+	19, // 35: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	18, // 36: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
+	21, // 37: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	23, // 38: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	29, // [29:39] is the sub-list for method output_type
+	19, // [19:29] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }
@@ -1977,7 +2214,7 @@ func file_api_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

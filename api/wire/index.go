@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tallowmere/waybill/api"
@@ -38,3 +39,9 @@ func (l LacksEntries) Error() string {
 
 // Unwrap returns the error as it is sent.
 func (l LacksEntries) Unwrap() error { return api.Errorf(api.Code_REFUSED, "%s", l.Error()) }
+
+// Recovers reports whether the request is a recovery's transaction: no other anchors users' keys in the cluster's own tables.
+// It needs no entries, since every index is filled again afterwards.
+func (r *Request) Recovers() bool {
+	return keys.Systems.Contains(cmp.Or(r.Commit.GetId(), r.Prepare.GetId()).GetAnchor())
+}

@@ -47,6 +47,7 @@ func (r *Request) Operations() (n int) {
 		r.Refresh != nil, r.Unlock != nil, r.History != nil, r.Prepare != nil, r.Resolve != nil, r.Finish != nil,
 		r.Export != nil, r.ImportStep != nil, r.Split != nil, r.TransferLease != nil,
 		r.ChangeReplicas != nil, r.Describe != nil, r.MergeStep != nil, r.Collect != nil, r.OwnIds != nil, r.Witness != nil, r.StopWrites != nil,
+		r.IndexStep != nil,
 	} {
 		if set {
 			n++

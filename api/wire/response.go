@@ -21,7 +21,8 @@ func (n WantsRoom) Unwrap() error { return api.Errorf(api.Code_REFUSED, "%s", n.
 // Failure returns the response that carries an error.
 func Failure(err error) *Response {
 	wanted, _ := errors.AsType[WantsRoom](err)
-	return &Response{Error: api.AsError(err), WantsRoom: uint32(wanted)}
+	lacking, _ := errors.AsType[LacksEntries](err)
+	return &Response{Error: api.AsError(err), WantsRoom: uint32(wanted), LacksEntries: lacking}
 }
 
 // Err returns the response's error, or nil.
@@ -31,6 +32,8 @@ func (r *Response) Err() error {
 		return nil
 	case r.WantsRoom != 0:
 		return WantsRoom(r.WantsRoom)
+	case len(r.LacksEntries) > 0:
+		return LacksEntries(r.LacksEntries)
 	}
 	return r.Error
 }

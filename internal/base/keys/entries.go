@@ -40,10 +40,11 @@ func CutIndex(key []byte) (prefix []byte, id uint64, rest []byte) {
 	return key[indexHeadBytes:end:end], binary.BigEndian.Uint64(key[end:]), key[end+indexIDBytes:]
 }
 
-// RowsOf returns the users' keys that a span of one index's entries tells of. It is empty for any other span.
+// RowsOf returns the users' keys that a span of one index's entries tells of, or the entry at its start if it has no end.
+// It is empty for any other span.
 func RowsOf(entries span.Span) span.Span {
 	prefix, id, _ := CutIndex(entries.Start)
-	if id == 0 || len(entries.End) == 0 || !span.Prefix(AppendIndex(nil, prefix, id)).Covers(entries) {
+	if id == 0 || len(entries.End) > 0 && !span.Prefix(AppendIndex(nil, prefix, id)).Covers(entries) {
 		return span.Span{}
 	}
 	return span.Prefix(User(prefix))

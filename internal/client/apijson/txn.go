@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"io"
+	"reflect"
 	"slices"
 	"strconv"
 
@@ -32,10 +33,12 @@ type write struct {
 	} `json:"add"`
 }
 
-// read is a key or a span.
+// read is a key, a span or a page of a lookup.
 type read struct {
 	keyFields
 	spanFields
+	// Lookup is only a transaction's.
+	Lookup *string `json:"lookup"`
 }
 
 // ReadTxn reads a one-shot transaction: {"id", "if", "then", "get", "read_timestamp", "stamp", "reads", "lock_owner"}.
@@ -134,7 +137,13 @@ func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 		req.Writes = append(req.Writes, p.write(w))
 	}
 	req.Gets = p.keys(in.Get)
-	req.ReadKeys, req.ReadSpans = p.reads(in.Reads)
+	req.ReadKeys, req.ReadSpans = p.reads(slices.DeleteFunc(in.Reads, func(r read) bool {
+		alone := r.Lookup != nil && reflect.DeepEqual(r, read{Lookup: r.Lookup})
+		if alone {
+			req.ReadLookups = append(req.ReadLookups, *r.Lookup)
+		}
+		return alone
+	}))
 	return req, p.err
 }
 
@@ -149,6 +158,8 @@ func (p *parser) reads(reads []read) (keys [][]byte, spans []*api.KeySpan) {
 	for _, read := range reads {
 		key, s := p.bytes("key", read.Key, read.KeyBase64), p.span(read.spanFields)
 		switch {
+		case read.Lookup != nil:
+			p.fail(`a "lookup" is one of a transaction's "reads" by itself`)
 		case key == nil:
 			spans = append(spans, s)
 		case s.From != nil || s.To != nil:

@@ -32,6 +32,8 @@ type DB struct {
 	PageTimeout time.Duration
 	// Remote says that Update's functions run in other programs, so they never read early and are never replayed (X8).
 	Remote bool
+	// Indexes is set on nodes. A client asks a node for its lookups.
+	Indexes Indexes
 
 	router  *route.Router
 	hot     hotKeys

@@ -29,6 +29,9 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 		return nil, errEmpty
 	}
 	txn, err := taggedTxn(req)
+	if err == nil {
+		err = db.addLookups(ctx, txn, req.ReadLookups)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +124,9 @@ func (db *DB) anchorOf(txn *wire.Txn) []byte {
 		return txn.Gets[0]
 	case len(txn.Reads) > 0:
 		// A span's bound may be too short or too long for a key.
+		if rows := keys.RowsOf(txn.Reads[0].Span()); !rows.Empty() {
+			return append(rows.Start, 0)
+		}
 		if start := txn.Reads[0].Start; checkKey(start) == nil {
 			return start
 		}

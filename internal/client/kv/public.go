@@ -22,7 +22,7 @@ func taggedTxn(req *api.TxnRequest) (txn *wire.Txn, err error) {
 	if txn.Writes, err = taggedWrites(req.Writes); err != nil {
 		return nil, err
 	}
-	if named := len(req.ReadKeys)+len(req.ReadSpans) > 0; named != (req.ReadTimestamp != 0) {
+	if named := len(req.ReadKeys)+len(req.ReadSpans)+len(req.ReadLookups) > 0; named != (req.ReadTimestamp != 0) {
 		return nil, errUnpairedReads
 	}
 	if txn.Reads, err = taggedReads(req.ReadKeys, req.ReadSpans); err != nil {

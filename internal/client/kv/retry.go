@@ -218,7 +218,7 @@ func (tx *Tx) freshenFor(read *wire.Span, wanted span.Set, settle bool) error {
 // long as clocks agree.
 func (tx *Tx) freshen(wanted span.Set, settle bool) error {
 	var at hlc.Timestamp
-	tx.snapshot.at = 0
+	tx.snapshot.at, wanted = 0, withRowsForEntries(wanted)
 	err := tx.inOneRun(func() (err error) {
 		at, err = tx.db.observe(tx.ctx, true, wanted...)
 		return err

@@ -52,7 +52,7 @@ func (s *snapshot) stamp() uint64 {
 
 // readIn returns the run for a commit. The cluster's own tables are written in any, since only nodes write them.
 func (s *snapshot) readIn() run.ID {
-	if len(s.reads) == 0 || !keys.Users.Contains(s.reads[0].Start) {
+	if len(s.reads) == 0 || !keys.IsData(s.reads[0].Start) {
 		return 0
 	}
 	return s.run
@@ -176,6 +176,9 @@ func (tx *Tx) moveUp(to hlc.Timestamp) error {
 
 func (tx *Tx) refresh(ctx context.Context, read *wire.Span, refresh *wire.Refresh) error {
 	db, stamp := tx.db, tx.snapshot.stamp()
+	if keys.IsEntry(read.Start) && db.Indexes == nil {
+		return db.refreshAtNode(ctx, &wire.RefreshLookup{Entries: read, From: refresh.From, To: refresh.To, Run: stamp})
+	}
 	if len(read.End) == 0 {
 		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh, Run: stamp})
 		return err

@@ -158,7 +158,7 @@ func (c *cutter) newPart(key []byte, bounds span.Span, route *wire.Route) *part 
 	p, t := &c.spare[0], &c.spare[0].txnRoom
 	t.ReadTimestamp, t.LockOwner, t.Claim, t.Writes = c.whole.ReadTimestamp, c.whole.LockOwner, c.whole.Claim, p.writeRoom[:0]
 	t.Unnamed = c.whole.Unnamed
-	t.Author = c.whole.Author
+	t.Author, t.Indexes = c.whole.Author, c.whole.Indexes
 	p.key, p.bounds, p.route, p.txn, c.spare = key, bounds, route, t, c.spare[1:]
 	if c.anchor == nil {
 		c.anchor = p

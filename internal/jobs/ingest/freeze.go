@@ -14,9 +14,13 @@ func (p *Protocol) Freeze(ctx context.Context, id uint64, s span.Span) (since hl
 	if err := p.Begin(ctx, id, s, wire.ImportStep_REPLACE_SPAN); err != nil {
 		return 0, err
 	}
+	entry, err := p.statuses.get(ctx, id)
+	if err != nil {
+		return 0, err
+	}
 	// Transactions that were prepared before may still commit, at any timestamp. A range answers a block, even one of no rows,
 	// only once they are resolved.
-	if _, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_INGEST}); err != nil {
+	if _, err := p.everywhere(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_INGEST, Indexes: wire.IndexIDs(entry.GetIndexes())}); err != nil {
 		return 0, err
 	}
 	err = p.router.Each(ctx, s, rangesAtOnce, func(span.Span) *wire.Request {

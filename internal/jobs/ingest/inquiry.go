@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -146,6 +148,13 @@ func (p *Protocol) checkRows(ctx context.Context, entry *wire.ImportEntry) error
 
 // show takes the ranges to a committed entry's outcome. Those that have lost their part drop what is left of it.
 func (p *Protocol) show(ctx context.Context, entry *wire.ImportEntry, decided hlc.Timestamp) (*wire.ImportEntry, error) {
+	var entries panics.Group
+	entries.Go(func() error { return p.showEntries(ctx, entry, decided) })
+	shown, err := p.showRows(ctx, entry, decided)
+	return shown, cmp.Or(err, entries.Wait())
+}
+
+func (p *Protocol) showRows(ctx context.Context, entry *wire.ImportEntry, decided hlc.Timestamp) (*wire.ImportEntry, error) {
 	id, commit := entry.Id, &wire.ImportStep{Import: entry.Id, Step: wire.ImportStep_COMMIT, Timestamp: entry.Timestamp, StatusTime: decided}
 	for _, s := range lostOf(entry).Gaps(spanOf(entry)) {
 		refusal := p.announce(ctx, s, commit)
@@ -155,7 +164,7 @@ func (p *Protocol) show(ctx context.Context, entry *wire.ImportEntry, decided hl
 		f, err := p.inquire(ctx, id, s, entry.Timestamp)
 		if err == nil && len(f.lacking) > 0 {
 			if entry, err = p.statuses.noteLost(ctx, id, f.lacking); err == nil {
-				return p.show(ctx, entry, decided)
+				return p.showRows(ctx, entry, decided)
 			}
 		}
 		if err != nil || refusal != nil {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -75,6 +76,7 @@ func (m *Mender) round(ctx context.Context) error {
 			}
 			if imp.Undecided() {
 				suspects[imp.Id] = suspects[imp.Id] || imp.Promised()
+				unread = cmp.Or(unread, m.recallIndexes(ctx, imp))
 			}
 		}
 		if state.LostUntil >= state.Deepest() && state.LostUntil > m.audited[state.Range.Id] {

@@ -134,12 +134,12 @@ func (l statusTable) lock(ctx context.Context, id uint64) (*wire.ImportEntry, er
 		// One that the first release left committing is not on the list yet.
 		commits, err := lockCommits(tx)
 		if err != nil || slices.ContainsFunc(commits.Imports, func(other *wire.ImportEntry) bool {
-			return other.Id == id || !entry.Committing && spanOf(other).Overlaps(spanOf(entry))
+			return other.Id == id || !entry.Committing && overlap(other, entry)
 		}) {
 			return err
 		}
 		entry.Committing = true
-		commits.Imports = append(commits.Imports, &wire.ImportEntry{Id: id, Start: entry.Start, End: entry.End})
+		commits.Imports = append(commits.Imports, &wire.ImportEntry{Id: id, Start: entry.Start, End: entry.End, Indexes: entry.Indexes})
 		if err := systable.Put(tx, commitsKey(), commits); err != nil {
 			return err
 		}

@@ -78,6 +78,9 @@ var NoKeys span.Span
 // May decides everything that a caller is allowed (W2): whether it has a role over some tagged keys. A span with no end is the
 // key at its start. A call that concerns the whole cluster reaches keys.All.
 func (c Caller) May(needed Role, reach span.Span) error {
+	if needed == Read && keys.IsEntry(reach.Start) && !keys.RowsOf(reach).Empty() { // Entries tell of any row under their index's prefix.
+		reach = keys.RowsOf(reach)
+	}
 	switch {
 	case c.Role < needed:
 		return denied("this needs a certificate with the role %s, and the caller's role is %s", needed, c.Role)
@@ -115,9 +118,15 @@ func (s *Remit) holds(needed Role, reach span.Span) bool {
 	})
 }
 
+// Reaches reports whether the caller may read any of some keys.
+func (s *Remit) Reaches(some span.Span) bool { return slices.ContainsFunc(s.readable, some.Overlaps) }
+
 // Veil returns what the caller may see of a range's bound, which is made from some user's key (W3). One outside the remit moves up
 // to where the remit goes on. That keeps bounds in order, and each of the remit's keys in its range.
 func (s *Remit) Veil(bound []byte) []byte {
+	if keys.IsEntry(bound) {
+		return keys.Entries.End
+	}
 	if bytes.Compare(bound, keys.Users.Start) <= 0 {
 		return bound
 	}

@@ -207,6 +207,8 @@ func systemOf(d *wire.Descriptor) string {
 		return "own_ids"
 	case keys.Systems.Contains(d.Start):
 		return "tables"
+	case keys.IsEntry(d.Start):
+		return "indexes"
 	}
 	return "nothing"
 }

@@ -30,7 +30,7 @@ const (
 var forRoom = retry.Policy{First: 10 * time.Millisecond, Max: 500 * time.Millisecond}
 
 var (
-	errStepShape = api.Errorf(api.Code_INVALID, "a step has at most one of keys, scan, name and commit")
+	errStepShape = api.Errorf(api.Code_INVALID, "a step has at most one of keys, scan, lookup, name and commit")
 	errNotOpen   = api.Errorf(api.Code_ABORTED, "the transaction is not open on this stream: its time is up, or it has ended")
 	errOutOfTurn = api.Errorf(api.Code_OUTCOME_UNKNOWN, "a step came while another was under way, so the transaction was given up")
 )
@@ -175,7 +175,7 @@ func (t *transaction) awaitStep(tx *kv.Tx) error {
 }
 
 func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Answer, err error) {
-	if given(len(s.Keys) > 0, s.Scan != nil, len(s.Name) > 0, s.Commit) > 1 {
+	if given(len(s.Keys) > 0, s.Scan != nil, s.Lookup != nil, len(s.Name) > 0, s.Commit) > 1 {
 		return nil, errStepShape
 	}
 	for _, w := range s.Writes {
@@ -198,6 +198,8 @@ func (t *transaction) apply(tx *kv.Tx, s *api.Step, h *holding) (answer *api.Ans
 		}
 	case s.Scan != nil:
 		err = t.scan(tx, s.Scan, h, answer)
+	case s.Lookup != nil:
+		answer.Lookup, err = t.lookup(tx, s, h)
 	case len(s.Name) > 0:
 		answer.TxnId, err = tx.Name(keys.User(s.Name))
 	}

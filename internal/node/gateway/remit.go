@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -29,6 +30,8 @@ func visitKeys(m protoreflect.Message, visit func(needed auth.Role, reach span.S
 	switch known := m.Interface().(type) {
 	case *api.KeySpan:
 		return visit(needed, keys.UserSpan(known.GetFrom(), known.GetTo()))
+	case *wire.IndexQuery, *wire.RefreshLookup: // They name no keys. The lookup asks about those of their index.
+		return nil
 	case *api.TxnRequest_Write:
 		needed = auth.Write
 	}

@@ -57,6 +57,10 @@ func checkNodeOperation(req *wire.Request) error {
 		return cmp.Or(checkSpan(req.Key, req.End), checkTimes(req.Witness.End))
 	case req.ImportStep != nil:
 		return cmp.Or(checkSpan(req.Key, req.End), checkImportStep(req.ImportStep))
+	case req.IndexStep != nil && req.IndexStep.Index.GetId() == 0:
+		return invalid("an index's step must name the index")
+	case req.IndexStep != nil:
+		return cmp.Or(checkSpan(req.Key, req.End), checkTimes(req.IndexStep.Timestamp))
 	case req.Split != nil && req.Split.Range < keys.FirstFreeRangeID:
 		return invalid("a split cannot use the range ID %d", req.Split.Range)
 	case req.Split != nil && keys.Users.Contains(req.Key) && len(req.Key) > 1:

@@ -110,9 +110,9 @@ func within(bounds span.Span, start, end []byte) bool {
 }
 
 func onUsersKeys(txn *wire.Txn) bool {
-	ok := true
+	ok := len(txn.Indexes) == 0
 	for _, read := range txn.Reads {
-		ok = ok && within(keys.Users, read.Start, read.End)
+		ok = ok && (within(keys.Users, read.Start, read.End) || !keys.RowsOf(read.Span()).Empty())
 	}
 	for _, condition := range txn.Conditions {
 		ok = ok && keys.Users.Contains(condition.Key)

@@ -110,6 +110,7 @@ type Meter interface {
 // Server serves requests from streams and from the node's own router.
 type Server struct {
 	*directory.Directory
+	Indexes      Indexes
 	store        Store
 	router       *route.Router
 	reactor      *reactor.Reactor
@@ -246,7 +247,7 @@ func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter,
 func (s *Server) checkHolding(req *wire.Request) error {
 	uses := req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil || req.Refresh != nil || req.Prepare != nil ||
 		req.Observe != nil && !req.Begun || req.Commit != nil && req.Commit.Attempt == nil || req.Settle != nil && req.Settle.Attempt == nil
-	if !uses || !keys.IsUser(req.Key) && !keys.IsTxn(req.Key) {
+	if !uses || !keys.IsData(req.Key) && !keys.IsTxn(req.Key) {
 		return nil
 	}
 	return s.may(serving.HoldKeys)
@@ -270,21 +271,26 @@ func (s *Server) commit(req *wire.Request, waited time.Duration, to submitter, d
 	began := s.mono()
 	entry := s.admission.Enter(admission.Commits)
 	s.commits.Add(1)
+	sent, unfit := withEntries(req, s.Indexes.Known())
 	finish := func(resp *wire.Response) {
 		took := s.mono() - began
 		if s.commits.Add(-1) < fewCommits {
 			took = min(took, waited+took-time.Duration(resp.QueuedUs)*time.Microsecond)
 		}
 		s.admission.Leave(entry, took, resp.Error == nil && !resp.Redirect)
+		if len(resp.LacksEntries) > 0 {
+			s.commitAgain(req, resp.LacksEntries, unfit, waited+s.mono()-began, done)
+			return
+		}
 		done(resp)
 	}
-	to(req, func(resp *wire.Response) {
+	to(sent, func(resp *wire.Response) {
 		if !resp.CrossesRanges {
 			finish(resp)
 			return
 		}
 		s.router.Learn(resp.Routes...)
-		s.coordinator.Commit(req, waited+s.mono()-began, resp.Timestamp, finish)
+		s.coordinator.Commit(sent, waited+s.mono()-began, resp.Timestamp, finish)
 	})
 }
 

@@ -97,7 +97,9 @@ func (n *Node) migrate(identity *wire.Identity) error {
 }
 
 // clearVacantRange deletes the rows of the first release's directory.
-func (inc *incarnation) clearVacantRange(ctx context.Context) { inc.clearRows(ctx, keys.Vacant) }
+func (inc *incarnation) clearVacantRange(ctx context.Context) {
+	inc.clearRows(ctx, span.Span{Start: keys.Vacant.Start, End: keys.Entries.Start})
+}
 
 // clearRows deletes rows that an earlier release left, if this store has a replica of their range.
 func (inc *incarnation) clearRows(ctx context.Context, dead span.Span) {

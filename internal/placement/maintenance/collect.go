@@ -56,7 +56,7 @@ func (c cutoff) due(u *usage) hlc.Timestamp {
 	if !u.Held || h.Written <= h.Collected {
 		return 0
 	}
-	if !keys.BackedUp.Contains(u.desc().Start) {
+	if start := u.desc().Start; !keys.BackedUp.Contains(start) && !keys.IsEntry(start) {
 		history = min(history, systemHistory)
 	}
 	oldest := c.now - min(c.now, hlc.Timestamp(history))

@@ -31,7 +31,9 @@ const (
 	sampledAtOnce = 16
 )
 
-func (u *usage) splittable() bool { return u.Held && !keys.Vacant.Contains(u.desc().Start) }
+func (u *usage) splittable() bool {
+	return u.Held && (!keys.Vacant.Contains(u.desc().Start) || keys.IsEntry(u.desc().Start))
+}
 
 // splitLarge halves the ranges held here that are above the size limit.
 func (k *Maintainer) splitLarge(ctx context.Context) {

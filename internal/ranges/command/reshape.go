@@ -13,6 +13,8 @@ func (s *State) Split(key []byte, id uint64, pinned bool) (left, right *State) {
 	right.clipImports()
 	left.clipWitnessed()
 	right.clipWitnessed()
+	left.clipIndexes()
+	right.clipIndexes()
 	left.Deeper, right.Deeper = s.depthsBelow(s.Oldest, left.Range.Span()), s.depthsBelow(s.Oldest, right.Range.Span())
 	return left, right
 }
@@ -25,6 +27,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Oldest, next.Horizon = max(s.Oldest, right.Oldest), max(s.Horizon, right.Horizon)
 	next.Deeper = append(s.depthsBelow(next.Oldest, s.Range.Span()), right.depthsBelow(next.Oldest, right.Range.Span())...)
 	next.absorbEras(right)
+	next.absorbIndexes(right)
 	next.Forfeits = JoinForfeits(next.Forfeits, right.Forfeits)
 	next.Blanks = JoinBlanks(next.Blanks, right.Blanks)
 	next.ImportsForgotten = max(s.ImportsForgotten, right.ImportsForgotten)

@@ -37,6 +37,9 @@ func (h *core) checkTimes(c *Call) error {
 			return err
 		}
 	}
+	if err := h.checkIndexes(req); err != nil {
+		return err
+	}
 	bare := isBare(req)
 	check := func(use command.Use, ts hlc.Timestamp) error {
 		return h.checkTime(use, ts, &wire.Span{Start: req.Key, End: req.End}, bare)
@@ -184,7 +187,7 @@ func (h *core) sharedUntil(of span.Span) hlc.Timestamp {
 // needsRun reports whether a bare time is good only if it lies in the present run. What a standby has from its primary is the same
 // in any history of its own, and a time that has passed out of the history is refused for that.
 func (h *core) needsRun(use command.Use, ts hlc.Timestamp, key []byte) bool {
-	return h.env.Past != nil && use.Minds(command.BeforeRun) && keys.Users.Contains(key) && ts > h.state.Standby.GetComplete() && ts >= h.state.Oldest
+	return h.env.Past != nil && use.Minds(command.BeforeRun) && keys.IsData(key) && ts > h.state.Standby.GetComplete() && ts >= h.state.Oldest
 }
 
 // explain says what is wrong with an era's times. A remedy follows it.

@@ -198,7 +198,7 @@ func (h *committer) writable(e *evaluation) error {
 		if imp := e.state.Undecided(w.Key, nil, (*command.Import).Excludes); imp != nil {
 			return api.Errorf(api.Code_SPAN_BUSY, "key %q takes no writes until job %d, a restore or replacement, has ended", keys.Bare(w.Key), imp.Id)
 		}
-		if !w.Deleted && keys.Users.Contains(w.Key) && e.noRoom != nil {
+		if !w.Deleted && keys.IsData(w.Key) && e.noRoom != nil {
 			return e.noRoom
 		}
 	}

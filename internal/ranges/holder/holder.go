@@ -171,6 +171,8 @@ func (h *Holder) serve(c *Call) Wait {
 		return h.reader.stopWrites(c)
 	case req.ImportStep != nil:
 		return h.importer.importStep(c)
+	case req.IndexStep != nil:
+		return h.core.locked(c, h.importer.indexStep)
 	case req.Split != nil, req.TransferLease != nil, req.ChangeReplicas != nil, req.MergeStep != nil:
 		return h.core.locked(c, h.reshaper.serve)
 	case req.Collect != nil:

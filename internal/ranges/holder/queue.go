@@ -42,6 +42,10 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 	queued := h.txns.Queue.Find(req.Id)
 	// Only a part can add beside other parts, so this one needs a coordinator too (X13).
 	crosses := !whole.Within(bounds) || req.Attempt == nil && queued == nil && h.txns.Intents.Shared(whole)
+	if crosses && queued != nil && !queued.Crosses { // That place is of a copy which lacked this one's entries.
+		h.dequeue(req.Id, false)
+		queued = nil
+	}
 	if crosses && (req.Attempt != nil || req.Id.Born == 0) {
 		return e, h.crossesRanges()
 	}

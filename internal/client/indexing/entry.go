@@ -1,0 +1,113 @@
+// Package indexing says which entry a row has in an index, and which entries a lookup asks for. It does no I/O.
+//
+// An entry is a key with no value: the index's own beginning, the row's fields, a zero byte, and the row's key less the prefix.
+package indexing
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+)
+
+// MaxFieldBytes limits a row's fields in one index, as they are encoded.
+const MaxFieldBytes = 1024
+
+// endOfFields sorts below every type's byte.
+const endOfFields = 0
+
+var errTwice = errors.New("is given twice")
+
+// Append appends a row's entry, or nothing if the row has none. It fails with INVALID for a row that cannot be indexed.
+func Append(dst []byte, x *wire.Index, key, value []byte) ([]byte, error) {
+	if !x.Covers(key) || !isObject(value) {
+		return dst, nil
+	}
+	object := gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value)))
+	entry := keys.AppendIndex(dst, x.Prefix, x.Id)
+	head := len(entry)
+	var refusal error
+	for _, path := range x.Fields {
+		field, err := member(object, path)
+		if err == nil && !isScalar(field) {
+			return dst, nil
+		}
+		if err == nil {
+			entry, err = appendValue(entry, field)
+		}
+		if err != nil && refusal == nil {
+			refusal = api.Errorf(api.Code_INVALID, "the value of %.80q cannot be put in the index %q: its field %q %v", keys.Bare(key), x.Name, path, err)
+		}
+	}
+	if size := len(entry) - head; refusal == nil && size > MaxFieldBytes {
+		refusal = api.Errorf(api.Code_INVALID, "the value of %.80q cannot be put in the index %q: its fields take %d bytes, over the limit of %d",
+			keys.Bare(key), x.Name, size, MaxFieldBytes)
+	}
+	if refusal != nil {
+		return dst, refusal
+	}
+	return append(append(entry, endOfFields), key[1+len(x.Prefix):]...), nil
+}
+
+// Has reports whether a row, which may be a deletion, has this very entry.
+func Has(x *wire.Index, row *wire.Row, entry []byte) bool {
+	var room [128]byte
+	own, _ := Append(room[:0], x, row.Key, row.Value)
+	return !row.Deleted && bytes.Equal(own, entry)
+}
+
+// RowOf returns the key of the row that an entry was made from, or nil if it is no entry.
+func RowOf(entry []byte) []byte {
+	prefix, _, rest := keys.CutIndex(entry)
+	for len(rest) > 0 && rest[0] != endOfFields {
+		rest = skipValue(rest)
+	}
+	if len(rest) == 0 {
+		return nil
+	}
+	return slices.Concat(keys.Users.Start, prefix, rest[1:])
+}
+
+// isObject asks the standard library, whose check needs no stack for deep nesting.
+func isObject(value []byte) bool {
+	text := bytes.TrimLeft(value, " \t\r\n")
+	return len(text) > 0 && text[0] == '{' && json.Valid(text)
+}
+
+func isScalar(v gjson.Result) bool { return v.Type != gjson.Null && v.Type != gjson.JSON }
+
+// member finds a field by its path. A dot is nesting or else part of a name. Programs differ in which of two readings they
+// take, so the index takes neither.
+func member(object gjson.Result, path string) (found gjson.Result, err error) {
+	var room [2]string
+	met := room[:0]
+	object.ForEach(func(key, value gjson.Result) bool {
+		rest, leads := strings.CutPrefix(path, key.Str)
+		if !leads || rest != "" && rest[0] != '.' {
+			return true
+		}
+		if rest != "" {
+			inner := gjson.Result{}
+			if value.IsObject() {
+				inner, err = member(value, rest[1:])
+			}
+			value = inner
+		}
+		if slices.Contains(met, rest) || found.Exists() && value.Exists() {
+			err = errTwice
+		}
+		if met = append(met, rest); value.Exists() {
+			found = value
+		}
+		return err == nil
+	})
+	return found, err
+}

@@ -1,0 +1,238 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/indexing"
+	"github.com/tallowmere/waybill/internal/client/route"
+)
+
+// Lookup yields the rows that a query finds in one snapshot, in the index's order. An error ends it.
+func (db *DB) Lookup(ctx context.Context, query *wire.IndexQuery) iter.Seq2[*wire.Row, error] {
+	return func(yield func(*wire.Row, error) bool) {
+		for q := query.CloneVT(); ; {
+			page, err := db.LookupPage(ctx, q)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, row := range page.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+			if len(page.Resume) == 0 || len(page.Rows) == int(q.Limit) {
+				return
+			}
+			q.Resume, q.Timestamp, q.Run, q.Limit = page.Resume, page.Timestamp, page.Run, q.Limit-min(q.Limit, uint32(len(page.Rows)))
+		}
+	}
+}
+
+// Lookup yields the rows that a query finds, with the writes that the transaction made before the loop began. It has then read
+// those rows, and the entries as far as it came. So it conflicts with a row that leaves the result, and with one that enters (N4).
+func (tx *Tx) Lookup(query *wire.IndexQuery) iter.Seq2[*wire.Row, error] {
+	return func(yield func(*wire.Row, error) bool) {
+		l := tx.newLookup(query)
+		for l.left > 0 {
+			found, read, err := l.next()
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, f := range found {
+				if tx.err != nil {
+					yield(nil, tx.err)
+					return
+				}
+				if l.left--; !yield(f.row, nil) || l.left == 0 {
+					l.stopAt(read, f.entry)
+					return
+				}
+			}
+			if len(l.query.Resume) == 0 {
+				return
+			}
+		}
+	}
+}
+
+type txLookup struct {
+	tx    *Tx
+	query *wire.IndexQuery
+	left  int
+	// written is the transaction's own writes as the loop began.
+	written map[string]*wire.Write
+}
+
+type foundRow struct {
+	entry []byte
+	row   *wire.Row
+}
+
+func (tx *Tx) newLookup(query *wire.IndexQuery) *txLookup {
+	l := &txLookup{tx: tx, query: query.CloneVT(), left: cmp.Or(int(query.Limit), math.MaxInt), written: map[string]*wire.Write{}}
+	for _, w := range tx.writes.list {
+		l.written[string(w.Key)] = w
+	}
+	return l
+}
+
+// next reads one page, all of which counts as read.
+func (l *txLookup) next() ([]foundRow, *wire.Span, error) {
+	tx, q := l.tx, l.query
+	page, err := l.fetch()
+	if err != nil {
+		return nil, nil, err
+	}
+	covered, err := coveredBy(q, page)
+	if q.Resume = page.Resume; err != nil || covered.Empty() {
+		return nil, nil, err
+	}
+	read := wire.NewSpan(covered)
+	tx.snapshot.reads = append(tx.snapshot.reads, read)
+	var rows []*wire.Row
+	for _, row := range page.Rows {
+		if l.written[string(row.Key)] == nil {
+			tx.snapshot.reads, rows = append(tx.snapshot.reads, &wire.Span{Start: bytes.Clone(row.Key)}), append(rows, row)
+		}
+	}
+	for _, w := range l.written {
+		if w.Kind == wire.Write_PUT && page.Index.Covers(w.Key) {
+			rows = append(rows, writtenRow(w))
+		}
+	}
+	found, err := inOrder(page.Index, rows, covered, q.Reverse)
+	return found, read, err
+}
+
+// coveredBy returns the entries that a page has passed.
+func coveredBy(q *wire.IndexQuery, page *wire.IndexPage) (span.Span, error) {
+	ahead, err := entriesAhead(page.Index, q)
+	if len(page.Resume) > 0 {
+		ahead = upToEntry(ahead, page.Resume, q.Reverse)
+	}
+	return ahead, err
+}
+
+func upToEntry(s span.Span, entry []byte, reverse bool) span.Span {
+	if reverse {
+		return span.Span{Start: entry, End: s.End}
+	}
+	return span.Span{Start: s.Start, End: span.Next(entry)}
+}
+
+// inOrder returns those of some rows whose entries lie in a span.
+func inOrder(x *wire.Index, rows []*wire.Row, within span.Span, reverse bool) (found []foundRow, _ error) {
+	for _, row := range rows {
+		entry, err := indexing.Append(nil, x, row.Key, row.Value)
+		if err != nil {
+			return nil, err
+		}
+		if within.Contains(entry) {
+			found = append(found, foundRow{entry, row})
+		}
+	}
+	slices.SortFunc(found, func(a, b foundRow) int { return bytes.Compare(a.entry, b.entry) })
+	if reverse {
+		slices.Reverse(found)
+	}
+	return found, nil
+}
+
+// stopAt cuts a page's read down to what the loop has passed, unless the transaction has ended meanwhile.
+func (l *txLookup) stopAt(read *wire.Span, entry []byte) {
+	if l.tx.err == nil {
+		passed := upToEntry(read.Span(), entry, l.query.Reverse)
+		read.Start, read.End = passed.Start, passed.End
+	}
+}
+
+// fetch is Tx.read for a page.
+func (l *txLookup) fetch() (page *wire.IndexPage, err error) {
+	tx, s, q := l.tx, &l.tx.snapshot, l.query
+	if err := tx.confirm(); err != nil {
+		return nil, err
+	}
+	err = tx.inOneRun(func() (err error) {
+		q.InTxn, q.Timestamp, q.Run, q.Limit, q.Fresh = true, s.at, s.stamp(), uint32(min(l.left, lookupPageRows)), nil
+		for _, fresh := range s.fresh {
+			q.Fresh = append(q.Fresh, wire.NewSpan(fresh))
+		}
+		if page, err = tx.db.LookupPage(tx.ctx, q); err != nil {
+			return err
+		}
+		return tx.moveUp(page.Timestamp)
+	})
+	if api.HasCode(err, api.Code_NOT_COVERED) {
+		err = api.Errorf(api.Code_CONFLICT, "the transaction's snapshot cannot be read: %v", err)
+	}
+	if api.HasCode(err, api.Code_CONFLICT) {
+		refreshFailed.Hit()
+		if tx.err, s.lost = err, (&wire.Span{}); page != nil {
+			s.lost = wire.NewSpan(page.Index.Rows())
+		}
+	}
+	return page, err
+}
+
+// withRowsForEntries puts the keys of indexes in place of their entries. A time that is fresh for the one is so for the other.
+func withRowsForEntries(set span.Set) span.Set {
+	spans := slices.Clone(set)
+	for i, s := range spans {
+		if keys.IsEntry(s.Start) {
+			spans[i] = keys.RowsOf(s)
+		}
+	}
+	return span.NewSet(spans...)
+}
+
+func (db *DB) pageAtNode(ctx context.Context, q *wire.IndexQuery) (page *wire.IndexPage, err error) {
+	err = db.atAnyNode(ctx, func(ctx context.Context, node wire.LookupsClient) (err error) {
+		page, err = node.Page(ctx, q)
+		return err
+	})
+	return page, err
+}
+
+func (db *DB) refreshAtNode(ctx context.Context, req *wire.RefreshLookup) error {
+	return db.atAnyNode(ctx, func(ctx context.Context, node wire.LookupsClient) error {
+		_, err := node.Refresh(ctx, req)
+		return err
+	})
+}
+
+// atAnyNode makes a read at one node after another, until one has served it.
+func (db *DB) atAnyNode(ctx context.Context, call func(context.Context, wire.LookupsClient) error) error {
+	ctx, cancel := db.pageContext(ctx)
+	defer cancel()
+	round := db.router.Round()
+	for tries := 1; ; tries++ {
+		conn, err := round.NextWatched(ctx)
+		if err == nil {
+			err = call(ctx, wire.NewLookupsClient(conn))
+		}
+		if err == nil {
+			return nil
+		}
+		failure := api.AsError(err)
+		if failure.Code == api.Code_OUTCOME_UNKNOWN { // A read has no outcome.
+			failure = api.Errorf(api.Code_UNAVAILABLE, "%s", failure.Message)
+		}
+		if failure.Code != api.Code_UNAVAILABLE && failure.Code != api.Code_OVERLOADED {
+			return failure
+		}
+		if db.router.Closed() || !route.Soon.Wait(ctx, tries) {
+			return route.Ended(ctx, failure)
+		}
+	}
+}

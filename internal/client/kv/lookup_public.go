@@ -1,0 +1,135 @@
+package kv
+
+import (
+	"context"
+	"encoding/base64"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/network/auth"
+)
+
+// This file has lookups as other programs ask for them.
+
+var (
+	opaque     = base64.RawURLEncoding
+	errBadRead = api.Errorf(api.Code_INVALID, "a lookup's read must be sent back as it came")
+)
+
+func queryOf(req *api.LookupRequest) (*wire.IndexQuery, error) {
+	q := &wire.IndexQuery{Index: req.Index, AtLeast: []byte(req.AtLeast), Below: []byte(req.Below), Reverse: req.Reverse, Limit: req.Limit, Timestamp: req.AsOf}
+	for _, value := range req.Equals {
+		q.Equals = append(q.Equals, []byte(value))
+	}
+	var err error
+	if q.Resume, err = opaque.DecodeString(req.After); err != nil {
+		return nil, api.Errorf(api.Code_INVALID, "%.80q is no place to go on from: send the last page's next as it came", req.After)
+	}
+	return q, nil
+}
+
+func publicPage(rows []*wire.Row, resume []byte) *api.LookupResponse {
+	resp := &api.LookupResponse{Next: opaque.EncodeToString(resume)}
+	for _, row := range rows {
+		resp.Rows = append(resp.Rows, PublicRow(row))
+	}
+	return resp
+}
+
+// LookupFor is LookupPage for another program.
+func (db *DB) LookupFor(ctx context.Context, req *api.LookupRequest) (*api.LookupResponse, error) {
+	q, err := queryOf(req)
+	if err != nil {
+		return nil, err
+	}
+	if req.After != "" && req.AsOf == 0 {
+		return nil, api.Errorf(api.Code_INVALID, "a lookup goes on as of its first page's read timestamp, and the request names none")
+	}
+	id, err := db.router.ParseStamp(req.Stamp, req.AsOf)
+	if err != nil {
+		return nil, err
+	}
+	q.Run = uint64(id)
+	page, err := db.LookupPage(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	resp := publicPage(page.Rows, page.Resume)
+	resp.ReadTimestamp, resp.Stamp = page.Timestamp, db.router.Stamp(runOf(page))
+	if req.ForTxn {
+		resp.Read, err = db.readOf(ctx, q, page)
+	}
+	return resp, err
+}
+
+// readOf returns what a transaction has read with a page, as text.
+func (db *DB) readOf(ctx context.Context, q *wire.IndexQuery, page *wire.IndexPage) (string, error) {
+	covered, err := coveredBy(q, page)
+	if err == nil {
+		err = auth.Report(ctx, mayLookUp(db.caller(ctx), page.Index, true))
+	}
+	if err != nil {
+		return "", err
+	}
+	read := &wire.Txn{ReadTimestamp: page.Timestamp}
+	if !covered.Empty() {
+		read.Reads = append(read.Reads, wire.NewSpan(covered))
+	}
+	for _, row := range page.Rows {
+		read.Reads = append(read.Reads, &wire.Span{Start: row.Key})
+	}
+	packed, err := read.MarshalVT()
+	return opaque.EncodeToString(packed), err
+}
+
+// addLookups undoes readOf. The text is the caller's to change, so each read is checked as if it had been named.
+func (db *DB) addLookups(ctx context.Context, txn *wire.Txn, reads []string) error {
+	for _, text := range reads {
+		var page wire.Txn
+		if packed, err := opaque.DecodeString(text); err != nil || page.UnmarshalVT(packed) != nil || page.ReadTimestamp == 0 {
+			return errBadRead
+		}
+		if page.ReadTimestamp < txn.ReadTimestamp {
+			return api.Errorf(api.Code_INVALID, "a lookup was read as of %d, before the transaction's read timestamp", page.ReadTimestamp)
+		}
+		for _, read := range page.Reads {
+			if err := db.checkLookedUp(ctx, read, true); err != nil {
+				return err
+			}
+		}
+		txn.Reads = append(txn.Reads, page.Reads...)
+	}
+	return nil
+}
+
+// checkLookedUp refuses what another program says that a lookup has read, unless its caller may have: entries or, with rows, a user's key.
+func (db *DB) checkLookedUp(ctx context.Context, read *wire.Span, rows bool) error {
+	if read == nil || keys.RowsOf(read.Span()).Empty() && (!rows || !keys.IsUser(read.Start) || len(read.End) > 0) {
+		return errBadRead
+	}
+	if caller := db.caller(ctx); caller.Remit != nil {
+		return auth.Report(ctx, caller.May(auth.Read, read.Span()))
+	}
+	return nil
+}
+
+// LookupFor is one page of Lookup, for another program.
+func (tx *Tx) LookupFor(req *api.LookupRequest) (*api.LookupResponse, error) {
+	q, err := queryOf(req)
+	if err != nil {
+		return nil, err
+	}
+	l := tx.newLookup(q)
+	found, read, err := l.next()
+	if len(found) >= l.left {
+		found = found[:l.left]
+		l.query.Resume = found[len(found)-1].entry
+		l.stopAt(read, l.query.Resume)
+	}
+	rows := make([]*wire.Row, len(found))
+	for i, f := range found {
+		rows[i] = f.row
+	}
+	return publicPage(rows, l.query.Resume), err
+}

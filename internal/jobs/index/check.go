@@ -1,0 +1,57 @@
+package index
+
+import (
+	"context"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/indexing"
+	"github.com/tallowmere/waybill/internal/client/kv"
+)
+
+// CheckIndex implements api.IndexesServer.
+func (s *Service) CheckIndex(ctx context.Context, req *api.CheckIndexRequest) (*api.CheckIndexResponse, error) {
+	record, err := s.Whole(ctx, req.Name, true)
+	if err != nil {
+		return nil, err
+	}
+	now, err := s.DB.Router().Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	x, found := record.Index, &api.CheckIndexResponse{Timestamp: max(now, record.WholeFrom)}
+	for page, err := range s.DB.Pages(ctx, x.Rows(), kv.ScanOptions{At: found.Timestamp, Long: true}) {
+		if err == nil {
+			err = s.checkRows(ctx, x, page.Rows, found)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	entries, err := s.DB.Count(ctx, x.Entries(), found.Timestamp, hlc.Max)
+	if err == nil {
+		_, _, err = s.stored(ctx, x) // A drop would have left entries missing.
+	}
+	found.Stale = entries - (found.Rows - found.Missing)
+	return found, err
+}
+
+func (s *Service) checkRows(ctx context.Context, x *wire.Index, rows []*wire.Row, found *api.CheckIndexResponse) error {
+	var wanted [][]byte
+	for _, row := range rows {
+		if entry, err := indexing.Append(nil, x, row.Key, row.Value); err != nil {
+			found.Rows, found.Missing = found.Rows+1, found.Missing+1
+		} else if entry != nil {
+			wanted = append(wanted, entry)
+		}
+	}
+	s.Throttle.Pay(ctx, len(wanted)*entryCost)
+	entries, err := s.DB.GetMany(ctx, wanted, found.Timestamp)
+	for _, entry := range entries {
+		if found.Rows++; entry.Deleted {
+			found.Missing++
+		}
+	}
+	return err
+}

@@ -1,0 +1,176 @@
+package index
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/job"
+)
+
+const (
+	checkpointVersion = 1
+	rangesAtOnce      = 64
+)
+
+// persistence is for steps that are safe to repeat.
+var persistence = retry.Policy{First: 20 * time.Millisecond, Max: time.Second}
+
+func passing(err error) bool {
+	return slices.Contains([]api.Code{
+		api.Code_UNAVAILABLE, api.Code_OUTCOME_UNKNOWN, api.Code_TOO_OLD, api.Code_OVERLOADED, api.Code_CONFLICT, api.Code_NOT_COVERED, api.Code_SPAN_BUSY,
+	}, api.AsError(err).Code)
+}
+
+// runner is the job.Runner of indexes. Each of its steps is safe to repeat, and to do late.
+type runner struct{ *Service }
+
+func specOf(h *job.Handle) (*wire.IndexSpec, error) {
+	spec := &wire.IndexSpec{}
+	return spec, spec.UnmarshalVT(h.Spec())
+}
+
+func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
+	spec, err := specOf(h)
+	if err == nil && spec.Drop != nil {
+		h.Report("dropping", 0, 0, "")
+		err = r.drop(ctx, spec.Drop)
+	}
+	result := &api.IndexResult{}
+	if err == nil && spec.Create != nil {
+		result.Rows, err = r.create(ctx, h, spec.Create)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result.MarshalVT()
+}
+
+// Undo drops an index that was being filled. A drop has taken effect from its start, when the name was freed.
+func (r runner) Undo(ctx context.Context, h *job.Handle) error {
+	spec, err := specOf(h)
+	if err != nil {
+		return err
+	}
+	if spec.Create == nil {
+		return job.ErrTookEffect
+	}
+	if _, err := r.DB.Update(ctx, func(tx *kv.Tx) error { return remove(tx, spec.Create) }); err != nil && !api.HasCode(err, api.Code_ABORTED) {
+		return err
+	}
+	if spec.Drop != nil {
+		if err := r.drop(ctx, spec.Drop); err != nil {
+			return err
+		}
+	}
+	return r.drop(ctx, spec.Create)
+}
+
+// create marks the rows' ranges, gives the rows that are there their entries, and only then lets lookups in.
+func (r runner) create(ctx context.Context, h *job.Handle, x *wire.Index) (rows uint64, err error) {
+	f := &backfill{Service: r.Service, job: h, saved: &wire.IndexCheckpoint{Version: checkpointVersion, Key: x.Rows().Start}}
+	if err := persistence.Do(ctx, passing, func() (err error) {
+		f.index, _, err = r.stored(ctx, x)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	if h.Checkpoint() != nil {
+		f.saved, err = systable.Unmarshal[wire.IndexCheckpoint](h.Checkpoint(), checkpointVersion)
+	} else {
+		err = persistence.Do(ctx, passing, func() error { return f.mark(ctx) })
+	}
+	if err == nil {
+		err = persistence.Do(ctx, passing, func() error { return f.fill(ctx) })
+	}
+	if err == nil {
+		err = persistence.Do(ctx, passing, func() error { return r.open(ctx, f.index, f.saved.Timestamp) })
+	}
+	return f.saved.GetRows(), err
+}
+
+// stored returns an index as its record has it, and a time at which it had not been dropped.
+func (s *Service) stored(ctx context.Context, x *wire.Index) (*wire.Index, hlc.Timestamp, error) {
+	var record *wire.IndexRecord
+	at, err := s.DB.View(ctx, func(tx *kv.Tx) (err error) {
+		record, err = read(tx, x)
+		return err
+	})
+	return record.GetIndex(), at, err
+}
+
+func (f *backfill) mark(ctx context.Context) (err error) {
+	// Unlike the rest of their tag, entries keep their history and split when they grow.
+	if err := f.DB.Router().Split(ctx, keys.Entries.Start, true); err != nil {
+		return err
+	}
+	if _, _, err := f.stored(ctx, f.index); err != nil {
+		return err
+	}
+	f.saved.Timestamp, err = f.step(ctx, f.index.Rows(), wire.IndexStep_MARK, f.index, 0)
+	if api.HasCode(err, api.Code_SPAN_BUSY) {
+		f.job.Report(api.AsError(err).Message, 0, 0, "")
+	}
+	return err
+}
+
+func (s *Service) open(ctx context.Context, x *wire.Index, filled hlc.Timestamp) error {
+	_, alive, err := s.stored(ctx, x)
+	if err != nil {
+		return err
+	}
+	// A range may have been opened before, at an earlier time, but none at a later one than it answers.
+	from, err := s.step(ctx, x.Entries(), wire.IndexStep_OPEN, x, max(filled, alive))
+	if err != nil {
+		return err
+	}
+	_, err = s.DB.Update(ctx, func(tx *kv.Tx) error {
+		record, err := read(tx, x)
+		if err != nil || record.WholeFrom != 0 {
+			return err
+		}
+		record.WholeFrom = from
+		return systable.Put(tx, recordKey(x.Name), record)
+	})
+	return err
+}
+
+// drop removes an index whose record is gone.
+func (s *Service) drop(ctx context.Context, x *wire.Index) error {
+	return persistence.Do(ctx, passing, func() error {
+		if err := s.unmark(ctx, x, x.Rows()); err != nil {
+			return err
+		}
+		s.Writers.Forget(x.Id)
+		return s.purge(ctx, x.Entries())
+	})
+}
+
+// unmark lets some keys be put without entries, above every time at which a lookup or a transaction that made one can be (N2).
+func (s *Service) unmark(ctx context.Context, x *wire.Index, rows span.Span) error {
+	ended, err := s.step(ctx, x.Entries(), wire.IndexStep_END, x, 0)
+	if err == nil {
+		_, err = s.step(ctx, rows, wire.IndexStep_UNMARK, x, ended)
+	}
+	return err
+}
+
+// step takes some keys through a step, and returns the highest of their ranges' timestamps.
+func (s *Service) step(ctx context.Context, keys span.Span, step wire.IndexStep_Step, x *wire.Index, at hlc.Timestamp) (highest hlc.Timestamp, err error) {
+	err = s.DB.Router().Each(ctx, keys, rangesAtOnce, func(span.Span) *wire.Request {
+		return &wire.Request{IndexStep: &wire.IndexStep{Step: step, Index: x, Timestamp: at}}
+	}, func(_ span.Span, resp *wire.Response) error {
+		highest = max(highest, resp.Timestamp)
+		retry.WatcherOf(ctx).Moved()
+		return nil
+	})
+	return highest, err
+}
