@@ -17,6 +17,21 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.ReleaseBackupRequest.no_standby": 0,
 	"waybill.v1.ListRangesRequest.with_system":   0,
 	"waybill.v1.PromoteStandbyRequest.mode":      0, // An earlier node leaves no fence, which is right for the modes that a cluster of its version accepts.
+
+	"waybill.v1.StartExportRequest.job":  uint32(Exports),
+	"waybill.v1.StartExportRequest.url":  uint32(Exports),
+	"waybill.v1.StartExportRequest.spec": uint32(Exports),
+	"waybill.v1.ExportSpec.from":         uint32(Exports),
+	"waybill.v1.ExportSpec.to":           uint32(Exports),
+	"waybill.v1.ExportSpec.until":        uint32(Exports),
+	"waybill.v1.ExportSpec.since":        uint32(Exports),
+	"waybill.v1.ExportSpec.cursor":       uint32(Exports),
+	"waybill.v1.ExportSpec.until_stamp":  uint32(Exports),
+	"waybill.v1.ExportSpec.since_stamp":  uint32(Exports),
+	"waybill.v1.ExportSpec.unproven":     uint32(Exports),
+	"waybill.v1.ExportSpec.relative":     uint32(Exports),
+	"waybill.v1.ExportSpec.fields":       uint32(Exports),
+	"waybill.v1.ExportSpec.text":         uint32(Exports),
 }
 
 // IsOrder reports whether a gRPC method is one of the public ones whose requests other nodes may act on, as through a job's record.

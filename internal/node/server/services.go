@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/export/exportjob"
 	"github.com/tallowmere/waybill/internal/jobs/importer"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -62,6 +63,12 @@ func (inc *incarnation) startServices(n *Node) {
 	protocol.Aborted = backups.MarkAborted
 	api.RegisterBackupsServer(forJobs, backups)
 	wire.RegisterBackupWorkerServer(forJobs, backups)
+	exports := exportjob.New(exportjob.Config{
+		DB: inc.db, Jobs: jobs, Blobs: inc.cfg.Blobs, Logger: inc.log, HeapBytes: inc.cfg.Limits.HeapBytes,
+		Throttle: pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate }),
+	})
+	api.RegisterExportsServer(forJobs, exports)
+	wire.RegisterParquetWorkerServer(forJobs, exports)
 	restores := restore.New(restore.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
 		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy, SheetBytes: inc.storage.engine.SheetBytes,
