@@ -13,6 +13,13 @@ import (
 // last release, so a new one must be listed. Zero says that only the node that takes the call acts on it. A node of the last release
 // refuses any field that it does not know, so a client sets none unless its caller has asked for what is new.
 var requestFields = map[protoreflect.FullName]uint32{
+	"waybill.v1.CheckIndexRequest.name":          uint32(Indexes),
+	"waybill.v1.CreateIndexRequest.fields":       uint32(Indexes),
+	"waybill.v1.CreateIndexRequest.id":           uint32(Indexes),
+	"waybill.v1.CreateIndexRequest.name":         uint32(Indexes),
+	"waybill.v1.CreateIndexRequest.prefix":       uint32(Indexes),
+	"waybill.v1.DropIndexRequest.id":             uint32(Indexes),
+	"waybill.v1.DropIndexRequest.name":           uint32(Indexes),
 	"waybill.v1.ImportSpec.unproven":             0, // An earlier node that comes to run the job can only refuse more.
 	"waybill.v1.ReleaseBackupRequest.no_standby": 0,
 	"waybill.v1.ListRangesRequest.with_system":   0,
