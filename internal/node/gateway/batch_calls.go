@@ -39,6 +39,9 @@ func (h *holding) callOnce(ctx context.Context, call *api.Call) (*api.Answer, er
 		return answer, err
 	case call.Scan != nil:
 		return h.stampedAnswer(ctx, call.Scan.Stamp, call.Scan.AsOf, func(ctx context.Context) (*api.Answer, error) { return h.page(ctx, call.Scan) })
+	case call.Lookup != nil:
+		resp, err := h.lookup(ctx, call.Lookup)
+		return &api.Answer{Lookup: resp}, err
 	case call.Count != nil:
 		rows, stamp, err := h.count(ctx, call.Count)
 		return &api.Answer{Count: rows, Stamp: stamp}, err

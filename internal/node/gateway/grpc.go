@@ -47,7 +47,7 @@ type service struct {
 
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
-	own.PageTimeout, own.Remote = defaultTimeout, true
+	own.PageTimeout, own.Remote, own.Indexes = defaultTimeout, true, db.Indexes
 	return &service{db: own, budget: budget, scans: newScanTurns(local.Idle), sampler: local.Sampler, facts: local.Facts, counting: rate.Sometimes{Interval: beatEvery / 2}}
 }
 
@@ -55,6 +55,7 @@ func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 func Register(server grpc.ServiceRegistrar, db *kv.DB, budget *admission.Controller, local Local) {
 	s := newService(db, budget, local)
 	server.RegisterService(s.admitting(api.KV_ServiceDesc), s)
+	server.RegisterService(s.admitting(wire.Lookups_ServiceDesc), lookups{service: s})
 	api.RegisterBatchServer(server, batchService{service: s, local: local})
 }
 

@@ -25,6 +25,7 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 	mux.Handle("/v1/get", s.beating(s.post((*holding).httpGet, maxBodyBytes)))
 	mux.Handle("/v1/count", s.beating(s.post((*holding).httpCount, briefBytes)))
 	mux.Handle("/v1/scan", s.beating(s.post((*holding).httpScan, briefBytes)))
+	mux.Handle("/v1/lookup", s.beating(s.post((*holding).httpLookup, briefBytes)))
 	mux.Handle("/v1/changes", s.post((*holding).httpChanges, briefBytes))
 	mux.Handle("/v1/txn", s.beating(s.post((*holding).httpTxn, maxBodyBytes)))
 	mux.Handle("/v1/lock", s.beating(s.post((*holding).httpLock, maxBodyBytes)))
@@ -33,7 +34,7 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
-			"there is no %.80q; use /v1/get, /v1/scan, /v1/count, /v1/changes, /v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
+			"there is no %.80q; use /v1/get, /v1/scan, /v1/lookup, /v1/count, /v1/changes, /v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Waybill-Stamps", "1") // A node before protocol 7 refuses a request that has one.
