@@ -61,6 +61,7 @@ type incarnation struct {
 	keeper    *maintenance.Maintainer
 	restores  *restore.Service
 	jobs      *job.Manager
+	indexed   *kvservice.Indexes
 	api       http.Handler
 	console   http.Handler
 	meter     monitor.Meter
@@ -211,6 +212,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		May: inc.may, MayBeStandby: inc.mayBeStandby, Reactor: runs,
 	})
 	requests.Register(inc.server)
+	inc.indexed = &requests.Indexes
 	network.Start(inc.server, inc.liveness, inc.store, inc.admission.Loaded)
 	inc.db = kv.New(router)
 	inc.onClose(func() {
