@@ -118,6 +118,10 @@ func (p *Pair) silent(now time.Duration) bool {
 func (p *Pair) look() {
 	p.mu.Lock()
 	w, now := &p.watch, p.book.cfg.Mono()
+	if w.looked >= w.ends {
+		p.mu.Unlock()
+		return
+	}
 	if w.hailDue != 0 {
 		w.credit += min(now-w.looked, mostCredit)
 	}

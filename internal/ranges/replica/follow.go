@@ -284,6 +284,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 
 func (r *Replica) campaign(now time.Duration) {
 	campaigned.Hit()
+	r.ousting.term = 0
 	r.election.postpone(now, r.stretched(campaignGap))
 	r.openBallot()
 	if absent := r.onlyAbsent(); absent != 0 && r.election.backoff < pairedBackoff {
