@@ -154,7 +154,7 @@ func (p *Protocol) begin(ctx context.Context, id uint64, s span.Span, t terms) e
 			return err
 		}
 		begin := func(part span.Span, rule wire.ImportStep_OnExisting, asOf hlc.Timestamp) error {
-			_, err := p.gradually(ctx, s.Intersect(part), &wire.ImportStep{
+			err := p.beginWithEntries(ctx, s.Intersect(part), &wire.ImportStep{
 				Import: id, Step: wire.ImportStep_BEGIN, OnExisting: rule, StatusTime: undecidedAt, Timestamp: asOf,
 				UnchangedSince: t.since.At, Unnamed: t.since.Unnamed, Unproven: t.since.Unproven, SharedFrom: t.sharedFrom,
 				KeepsOutcomes: t.listed == wire.ImportStep_REPLACE_SPAN,
@@ -294,7 +294,7 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 	if !entry.Promising {
 		// This does most of the work while nothing is held. It also waits out any range that is down, since a
 		// promise cannot be taken back.
-		if _, err := p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_RECONCILE}); err != nil {
+		if _, err := overAll(ctx, entry, p.gradually, &wire.ImportStep{Import: id, Step: wire.ImportStep_RECONCILE}); err != nil {
 			return 0, err
 		}
 		if err := p.checkRows(ctx, entry); err != nil {
@@ -315,7 +315,7 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 	f, err := p.inquire(limited, id, s, 0)
 	sum := tally{vote: f.shown}
 	if err == nil && f.shown == 0 {
-		sum, err = p.everywhere(limited, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_PROMISE})
+		sum, err = overAll(limited, entry, p.everywhere, &wire.ImportStep{Import: id, Step: wire.ImportStep_PROMISE})
 	}
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
 		probePromiseLate.Hit()
@@ -328,7 +328,7 @@ func (p *Protocol) promise(ctx context.Context, entry *wire.ImportEntry) (hlc.Ti
 
 // finish takes every range to a decided entry's outcome, and returns the entry as it then stands.
 func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire.ImportEntry, err error) {
-	id, s := entry.Id, spanOf(entry)
+	id := entry.Id
 	if revocable(entry) {
 		if entry, err = p.review(ctx, id); err != nil {
 			return nil, err
@@ -344,9 +344,9 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 			entry, err = p.count(ctx, entry)
 		}
 	case entry.Promising || entry.OnExisting.Excludes():
-		err = p.announce(ctx, s, fence)
+		_, err = overAll(ctx, entry, p.announcing, fence)
 	default:
-		_, err = p.gradually(ctx, s, fence)
+		_, err = overAll(ctx, entry, p.gradually, fence)
 	}
 	if api.HasCode(err, api.Code_REFUSED) && entry.GetOutcome() == wire.ImportEntry_ABORTED {
 		// Only a range that shows the import refuses its fence.
@@ -355,7 +355,7 @@ func (p *Protocol) finish(ctx context.Context, entry *wire.ImportEntry) (_ *wire
 		}
 	}
 	if err == nil && (entry.Outcome == wire.ImportEntry_ABORTED || entry.Skipped > 0) {
-		_, err = p.gradually(ctx, s, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})
+		_, err = overAll(ctx, entry, p.gradually, &wire.ImportStep{Import: id, Step: wire.ImportStep_CLEAR})
 	}
 	return entry, err
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -72,6 +73,8 @@ type Writer struct {
 	amongLive atomic.Bool
 
 	delivered, skipped atomic.Uint64
+
+	entries entries
 }
 
 // answer is what a range said of an import's block. The import's next Writer on the node goes by it.
@@ -110,6 +113,9 @@ func (w *Writer) add(row *rows.Entry) error {
 	row.Author = w.Author
 	if order := bytes.Compare(key, w.last); order < 0 || order == 0 && w.until == 0 {
 		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
+	}
+	if err := w.entries.add(w, key, row.Value); err != nil {
+		return err
 	}
 	if len(w.block) >= w.p.limits.BlockBytes || bytes.Compare(key, w.rangeEnd) >= 0 {
 		if err := w.startBlock(key); err != nil {
@@ -270,7 +276,7 @@ func dropBelow(block, key []byte) (count uint64, rest []byte, err error) {
 // Close waits for every block, and must be called even after an error. It succeeds only if ranges
 // have durably taken or skipped every row that was added.
 func (w *Writer) Close() (Counts, error) {
-	unsent := w.flush()
+	unsent := cmp.Or(w.flush(), w.entries.flush(w))
 	if err := w.group.Wait(); err != nil {
 		return Counts{}, err
 	}
