@@ -27,3 +27,19 @@ func TestRobbedNodeIsFoundWhileMostPeersAreBusy(t *testing.T) {
 func TestRobbedNodeIsFoundWhileHalfOfItsPeersAreIdle(t *testing.T) {
 	require.Equal(t, Verdict{Cause: CPU}, robbedBeside(7))
 }
+
+// It has a backlog to apply, which its peers have not (bug 2500).
+func TestRobbedNodeStaysSlowWhileTrafficPauses(t *testing.T) {
+	c := newCluster(make([]int, 15)...)
+	c.nodes[0].Stolen = 500 * ms
+	c.run(10 * time.Second)
+	for _, n := range c.nodes[1:] {
+		n.Cores = sound.Cores / 4
+	}
+	c.run(time.Minute)
+	require.Equal(t, Verdict{Cause: CPU}, c.nodes[0].verdict)
+
+	c.nodes[0].Stolen = 0
+	c.run(15 * time.Second)
+	require.Equal(t, Verdict{}, c.nodes[0].verdict)
+}

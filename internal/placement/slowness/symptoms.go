@@ -84,7 +84,10 @@ func (e evidence) asBusy(p Peer, within float32) bool {
 }
 
 func (e evidence) cpu() int {
-	stolen := func(p Peer) (time.Duration, bool) { return time.Duration(p.Vitals.GetStolen()), e.asBusy(p, farBusier) }
+	// A slow node has no leases to blame. If it is far busier than its peers, it is working off what it could not keep up with.
+	stolen := func(p Peer) (time.Duration, bool) {
+		return time.Duration(p.Vitals.GetStolen()), e.asBusy(p, farBusier) || e.wasSlow && p.Vitals != nil
+	}
 	if e.slow(time.Duration(e.own.Stolen), stolenFloor, stolen) {
 		return inThreeSeconds
 	}
