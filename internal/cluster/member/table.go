@@ -125,6 +125,9 @@ func (t *Table) Stores() []wire.StoreID {
 	return stores
 }
 
+// Slow reports whether a store's node says that it is much slower than its peers, or lately was.
+func (t *Table) Slow(store wire.StoreID) bool { return t.Node(wire.NodeOf(store)).GetSlow() }
+
 // Node returns the latest life of the node with the given number, or nil.
 func (t *Table) Node(number uint32) *wire.Member {
 	t.mu.RLock()

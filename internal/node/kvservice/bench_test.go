@@ -57,6 +57,7 @@ func (idealNode) Changed() <-chan struct{}                 { return nil }
 func (idealNode) TakeChanged() []*wire.Descriptor          { return nil }
 func (idealNode) Stores() []wire.StoreID                   { return []wire.StoreID{1} }
 func (n idealNode) Address(wire.StoreID) (string, bool)    { return n.address, true }
+func (idealNode) Slow(wire.StoreID) bool                   { return false }
 func (idealNode) Live(wire.StoreID) bool                   { return true }
 
 func (n idealNode) Routes() (routes []*wire.Route) {

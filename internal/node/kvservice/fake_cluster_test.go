@@ -111,6 +111,8 @@ func (c *cluster) Address(store wire.StoreID) (string, bool) { return address(st
 
 func (c *cluster) Live(wire.StoreID) bool { return true }
 
+func (c *cluster) Slow(wire.StoreID) bool { return false }
+
 func (c *cluster) Changed() <-chan struct{} { return nil }
 
 func (c *cluster) options(from wire.StoreID) rpc.Options {
