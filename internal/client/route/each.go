@@ -27,7 +27,21 @@ func (r *Router) Each(ctx context.Context, s span.Span, parallel int, build func
 	return t.spread(ctx, s, parallel, r.Ranges)
 }
 
-// EachAtRandom is Each for heavy work. Neighbouring ranges often share their stores, so in key order a few
+// A request to a range waits for some round trips whatever it asks, so a visit to all ranges takes as long as their number over
+// those in flight. Both grow with the cluster. One node bears the calls, and so has a bound.
+const rangesAtOncePerStore, fewestRangesAtOnce, mostRangesAtOnce = 64, 256, 4096
+
+// RangesAtOnce returns how many ranges may be sent a light request together.
+func (r *Router) RangesAtOnce() int {
+	return min(max(rangesAtOncePerStore*len(r.Stores()), fewestRangesAtOnce), mostRangesAtOnce)
+}
+
+// Every is EachAtRandom for light requests, at the pace that the cluster's size allows.
+func (r *Router) Every(ctx context.Context, s span.Span, build func(span.Span) *wire.Request, got func(covered span.Span, resp *wire.Response) error) error {
+	return r.EachAtRandom(ctx, s, r.RangesAtOnce(), build, got)
+}
+
+// EachAtRandom is Each in no order. Neighbouring ranges often share their stores, so in key order a few
 // stores would do all of it at a time.
 func (r *Router) EachAtRandom(ctx context.Context, s span.Span, parallel int, build func(span.Span) *wire.Request, got func(covered span.Span, resp *wire.Response) error) error {
 	t := walk{router: r, build: build, got: got, mutex: make(chan struct{}, 1)}

@@ -65,7 +65,7 @@ func (r *run) noteOwnIDs(ctx context.Context, link *chainpb.Manifest) (err error
 }
 
 func (r *run) highestOfOwnIDs(ctx context.Context, req *wire.Request, of func(*wire.Response) hlc.Timestamp) (highest hlc.Timestamp, err error) {
-	err = r.DB.Router().Each(ctx, keys.Txns, observeAtOnce, func(span.Span) *wire.Request { return req.CloneVT() },
+	err = r.DB.Router().Every(ctx, keys.Txns, func(span.Span) *wire.Request { return req.CloneVT() },
 		func(_ span.Span, resp *wire.Response) error {
 			highest = max(highest, of(resp))
 			return nil

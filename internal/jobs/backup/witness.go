@@ -20,9 +20,6 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
-// observeAtOnce is how many ranges are asked something together.
-const observeAtOnce = 256
-
 var probeDiverged = probe.New("backup_met_lost_history")
 
 // errDiverged says that an incremental's parent holds history that the cluster may not have.
@@ -102,7 +99,7 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 
 // tellOfLoss has the ranges doubt all earlier times (S11). Those outside the backup lay on the same disks, and have no other witness.
 func (r *run) tellOfLoss(ctx context.Context, found hlc.Timestamp) error {
-	err := r.DB.Router().Each(ctx, keys.Users, observeAtOnce, func(s span.Span) *wire.Request {
+	err := r.DB.Router().Every(ctx, keys.Users, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, Witness: &wire.Witness{End: found, LossFound: true}}
 	}, func(span.Span, *wire.Response) error { return nil })
 	return blameClocks(err, found)
@@ -151,7 +148,7 @@ func (r *run) prove(ctx context.Context, end hlc.Timestamp, proofs []proof) (lac
 // standby that is the end of the period that it left with the primary (S8).
 func Oldest(ctx context.Context, db *kv.DB, scope span.Set) (oldest hlc.Timestamp, err error) {
 	for _, s := range scope {
-		err := db.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
+		err := db.Router().Every(ctx, s, func(s span.Span) *wire.Request {
 			return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
 		}, func(_ span.Span, resp *wire.Response) error {
 			oldest = max(oldest, resp.Oldest, resp.OwnFrom)
@@ -225,7 +222,7 @@ func (r *run) witness(ctx context.Context, link *wire.Witness, scope, parentScop
 	}
 	added := chain.Minus(scope, parentScope)
 	for _, s := range slices.Concat(chain.Minus(scope, added), added) {
-		err := r.DB.Router().Each(ctx, s, observeAtOnce, func(s span.Span) *wire.Request {
+		err := r.DB.Router().Every(ctx, s, func(s span.Span) *wire.Request {
 			return &wire.Request{Key: s.Start, End: s.End, Witness: link}
 		}, func(_ span.Span, resp *wire.Response) error {
 			r.recovered = max(r.recovered, resp.Recovered)

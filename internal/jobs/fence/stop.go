@@ -21,7 +21,6 @@ import (
 const (
 	// SwitchWithin is how long a switch may keep the writes stopped before the primary calls it off.
 	SwitchWithin = time.Minute
-	rangesAtOnce = 256
 	// sweepWithin bounds one pass over the ranges, so that one which is down does not keep a node from looking.
 	sweepWithin   = 20 * time.Second
 	reasonOverdue = "the switch had stopped the primary's writes for a minute"
@@ -72,7 +71,7 @@ func (l *lookout) record(ctx context.Context, earlier *wire.Stop, word *chainpb.
 func (s *Service) sweep(ctx context.Context, since hlc.Timestamp) (last hlc.Timestamp, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sweepWithin)
 	defer cancel()
-	err = s.DB.Router().Each(ctx, keys.BackedUp, rangesAtOnce, func(part span.Span) *wire.Request {
+	err = s.DB.Router().Every(ctx, keys.BackedUp, func(part span.Span) *wire.Request {
 		return &wire.Request{Key: part.Start, End: part.End, StopWrites: &wire.StopWrites{Since: since}}
 	}, func(_ span.Span, resp *wire.Response) error {
 		last = max(last, resp.Timestamp)

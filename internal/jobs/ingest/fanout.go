@@ -16,6 +16,8 @@ import (
 const (
 	// rangesAtOnce is how many ranges are asked at the same time.
 	rangesAtOnce = 256
+	// pacedPerStore requests in flight for each store let the throttle set a step's pace, and not the time that a commit takes.
+	pacedPerStore = 8
 	// patience is how long one range may keep an outcome from reaching the ranges after it.
 	patience = 2 * time.Second
 )
@@ -51,7 +53,7 @@ type tally struct {
 
 // everywhere takes the span through one step.
 func (p *Protocol) everywhere(ctx context.Context, s span.Span, step *wire.ImportStep) (tally, error) {
-	return p.tour(ctx, s, step, rangesAtOnce, nil)
+	return p.tour(ctx, s, step, p.router.RangesAtOnce(), nil)
 }
 
 // gradually is everywhere for a step that no request waits for. It spends the rate of all stores, since they
@@ -62,7 +64,11 @@ func (p *Protocol) gradually(ctx context.Context, s span.Span, step *wire.Import
 	}
 	step.Paced = true
 	stores := max(len(p.router.Stores()), 1)
-	return p.tour(ctx, s, step, min(stores, rangesAtOnce), func(resp *wire.Response) {
+	perStore := pacedPerStore
+	if p.Exhausted != nil && p.Exhausted() {
+		perStore = 1
+	}
+	return p.tour(ctx, s, step, min(perStore*stores, p.router.RangesAtOnce()), func(resp *wire.Response) {
 		p.Throttle.Pay(ctx, pagePrice(step.Step, resp)/stores)
 	})
 }
@@ -105,7 +111,7 @@ func (p *Protocol) announce(ctx context.Context, s span.Span, step *wire.ImportS
 		mu    sync.Mutex
 		told  []span.Span
 	)
-	group.SetLimit(rangesAtOnce)
+	group.SetLimit(p.router.RangesAtOnce())
 	for r, err := range p.router.Ranges(ctx, s) {
 		if err != nil {
 			break
@@ -126,7 +132,7 @@ func (p *Protocol) announce(ctx context.Context, s span.Span, step *wire.ImportS
 	_ = group.Wait() // What failed is missing from told.
 
 	var rest panics.Group
-	rest.SetLimit(rangesAtOnce)
+	rest.SetLimit(p.router.RangesAtOnce())
 	for _, gap := range span.NewSet(told...).Gaps(s) {
 		rest.Go(func() error {
 			_, err := p.everywhere(ctx, gap, step)

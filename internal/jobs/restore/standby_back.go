@@ -12,9 +12,6 @@ import (
 	"github.com/tallowmere/waybill/internal/client/systable"
 )
 
-// observeAtOnce is how many ranges are asked for their time together.
-const observeAtOnce = 256
-
 // goBackEvery keeps a refusal that going back does not end from making a loop.
 const goBackEvery = time.Minute
 
@@ -59,7 +56,7 @@ func (s *standby) goBack(ctx context.Context) error {
 // shownTimes returns the bounds of the applied time and of those that the ranges show.
 func (s *standby) shownTimes(ctx context.Context) (earliest, latest hlc.Timestamp, err error) {
 	earliest, latest = s.saved.Standby.Applied, s.saved.Standby.Applied
-	err = s.DB.Router().Each(ctx, keys.BackedUp, observeAtOnce, func(s span.Span) *wire.Request {
+	err = s.DB.Router().Every(ctx, keys.BackedUp, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, Observe: &wire.Observe{}}
 	}, func(_ span.Span, resp *wire.Response) error {
 		if resp.Standby {
