@@ -32,7 +32,7 @@ type Node struct {
 	DiskFull bool `json:"disk_full"`
 	ClockBad bool `json:"clock_bad"`
 	// Slow says that it is much slower than the others, or lately was, or keeps failing, so that it gives its leases away.
-	// SlowCause is then "cpu", "writes", "reads", "link", "relapses" or "stalls", or "warming" just after its start, unless its disk has a fault.
+	// SlowCause is then "cpu", "writes", "reads", "link", "relapses", "stalls" or "silences", or "warming" just after its start, unless its disk has a fault.
 	Slow      bool   `json:"slow"`
 	SlowCause string `json:"slow_cause"`
 	// DiskSlow says that it is slow because of its disk.

@@ -418,7 +418,9 @@ type Vitals struct {
 	// It should hold no lease.
 	Slow bool `protobuf:"varint,7,opt,name=slow,proto3" json:"slow,omitempty"`
 	// For how long in a second each core of its machine has lately waited for the host.
-	Stolen        int64 `protobuf:"varint,8,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Stolen int64 `protobuf:"varint,8,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	// On how many occasions its followers have lately revoked leases of its.
+	Ousted        uint32 `protobuf:"varint,9,opt,name=ousted,proto3" json:"ousted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *Vitals) GetSlow() bool {
 func (x *Vitals) GetStolen() int64 {
 	if x != nil {
 		return x.Stolen
+	}
+	return 0
+}
+
+func (x *Vitals) GetOusted() uint32 {
+	if x != nil {
+		return x.Ousted
 	}
 	return 0
 }
@@ -1011,7 +1020,7 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"VigilEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\vJ\x04\b\x17\x10\x18\"\xdc\x01\n" +
+	"\x10\vJ\x04\b\x17\x10\x18\"\xf4\x01\n" +
 	"\x06Vitals\x12\x1b\n" +
 	"\tread_time\x18\x01 \x01(\x03R\breadTime\x12\x1d\n" +
 	"\n" +
@@ -1021,7 +1030,8 @@ const file_api_wire_liveness_proto_rawDesc = "" +
 	"\brelapsed\x18\x05 \x03(\rR\brelapsed\x12\x1c\n" +
 	"\trelapsing\x18\x06 \x01(\bR\trelapsing\x12\x12\n" +
 	"\x04slow\x18\a \x01(\bR\x04slow\x12\x16\n" +
-	"\x06stolen\x18\b \x01(\x03R\x06stolen\"\xbb\x01\n" +
+	"\x06stolen\x18\b \x01(\x03R\x06stolen\x12\x16\n" +
+	"\x06ousted\x18\t \x01(\rR\x06ousted\"\xbb\x01\n" +
 	"\rSupportAnswer\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\x06R\trequester\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x14\n" +

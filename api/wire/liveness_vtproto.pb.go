@@ -136,6 +136,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.Relapsing = m.Relapsing
 	r.Slow = m.Slow
 	r.Stolen = m.Stolen
+	r.Ousted = m.Ousted
 	if rhs := m.Relapsed; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -702,6 +703,11 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ousted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ousted))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Stolen != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stolen))
@@ -1382,6 +1388,9 @@ func (m *Vitals) SizeVT() (n int) {
 	}
 	if m.Stolen != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stolen))
+	}
+	if m.Ousted != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ousted))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2664,6 +2673,25 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stolen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ousted", wireType)
+			}
+			m.Ousted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ousted |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4863,6 +4891,25 @@ func (m *Vitals) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stolen |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ousted", wireType)
+			}
+			m.Ousted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ousted |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,6 +18,8 @@ func (f findings) judgeSlow(r report, n *api.Node) {
 	switch {
 	case slowness.Cause(n.SlowCause) == slowness.Relapses:
 		r.note("Node %d keeps failing, so it counts as slow, and gets no leases until it has stayed up for a while. See its log and its machine's.", n.Id)
+	case slowness.Cause(n.SlowCause) == slowness.Silences:
+		r.note("Node %d has kept falling silent for moments, so it gets no leases for a while. Check its network, and whether its host freezes it.", n.Id)
 	case slowness.Cause(n.SlowCause) == slowness.Warming:
 		r.note("Node %d has started, and takes its share of the leases once it has read its indexes. That takes a minute at most.", n.Id)
 	case n.OnProbation:

@@ -38,6 +38,7 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		write, pulses := inc.liveness.Pulses()
 		now := slowness.Reading{Write: write, Read: read, Late: took - wait, Cores: (admin.CPUSeconds() - cpu) / took.Seconds()}
 		now.Stolen, now.Stalls = theft.Look(took, now.Cores), inc.store.Stalls()
+		now.Ousted = inc.store.Ousted()
 		verdict, vitals := judge.Look(now, inc.peersOf(pulses))
 		if cold && !verdict.Slow() {
 			verdict, vitals.Slow = warmingVerdict, true
@@ -73,7 +74,7 @@ func (inc *incarnation) logVerdict(v slowness.Verdict, write time.Duration, own 
 	switch {
 	case !v.Slow():
 		inc.log.Info("this node is as quick as its peers, and takes leases")
-	case !v.OnProbation || v.Cause == slowness.Relapses:
+	case !v.OnProbation || v.Cause == slowness.Relapses || v.Cause == slowness.Silences:
 		probeSlow.Hit()
 		inc.log.Warn("this node is much slower than its peers, or keeps failing, so it gives its leases away", "cause", v.Cause,
 			"write", write, "read", time.Duration(own.ReadTime), "round_trip", time.Duration(own.RoundTrip), "timers_late", time.Duration(own.Lateness),

@@ -28,6 +28,7 @@ const (
 	Link     Cause = "link"
 	Relapses Cause = "relapses"
 	Stalls   Cause = "stalls"
+	Silences Cause = "silences"
 	// Warming is no finding of a Judge: the node has started, and is still reading its indexes.
 	Warming Cause = "warming"
 )
@@ -45,6 +46,8 @@ type Reading struct {
 	Stolen time.Duration
 	// Stalls counts the leases that it has given up since its start, because their entries reached no follower.
 	Stalls uint64
+	// Ousted counts those that its followers have revoked, because it was silent.
+	Ousted uint64
 }
 
 // Peer is a store that shares ranges with this one.
@@ -89,6 +92,7 @@ type Judge struct {
 	recent   window
 	lastRead time.Duration
 	lapses   lapses
+	oustings oustings
 	// The last of so many stalls counts for stalledFor more.
 	stalls     uint64
 	stalledFor time.Duration
@@ -126,6 +130,7 @@ func (j *Judge) Look(now Reading, peers []Peer) (Verdict, *wire.Vitals) {
 	own := &wire.Vitals{
 		ReadTime: int64(j.lastRead), RoundTrip: int64(nearest(peers)), Lateness: int64(mean.Late), Cores: float32(mean.Cores),
 		Stolen: int64(mean.Stolen), Relapsed: j.lapses.relapsed(), Relapsing: namedByMost(j.self, peers),
+		Ousted: j.oustings.look(now.Ousted),
 	}
 	j.conclude(evidence{now: now, own: own, peers: peers, wasSlow: j.verdict.Slow(), stalled: j.stalledFor > 0})
 	own.Slow = j.verdict.Slow()
@@ -147,8 +152,8 @@ func (j *Judge) conclude(e evidence) {
 	}
 	switch {
 	case cause != "":
-		// Between two failures, nothing is wrong with a node that relapses.
-		j.verdict = Verdict{Cause: cause, OnProbation: cause == Relapses}
+		// Between two failures, nothing is wrong with a node that relapses or falls silent.
+		j.verdict = Verdict{Cause: cause, OnProbation: cause == Relapses || cause == Silences}
 	case j.probation.Lasts():
 		j.verdict.OnProbation = true
 	default:

@@ -28,6 +28,7 @@ func (r *Replica) Revoked(term uint64) {
 	for old := r.revoked.Load(); old < term; old = r.revoked.Load() {
 		if r.revoked.CompareAndSwap(old, term) {
 			heardOfRevocation.Hit()
+			r.env.Ousted.Add(1)
 			r.env.Host.Post(r, func() {})
 		}
 	}

@@ -53,9 +53,9 @@ type Env struct {
 	Repeats        Turns
 	Syncs          Syncs
 	Seats          Seats
-	// Stalls counts the leases that were given up because nothing committed.
-	Stalls  atomic.Uint64
-	Hedging Hedging
+	// Stalls counts the leases that were given up because nothing committed, and Ousted those that followers revoked.
+	Stalls, Ousted atomic.Uint64
+	Hedging        Hedging
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
 }

@@ -59,3 +59,9 @@ func (s *Store) Watch(store wire.StoreID, done func(silent bool)) {
 
 // Silent reports whether a peer has been found so, and has said nothing since.
 func (s *Store) Silent(store wire.StoreID) bool { return s.env.Permits.Unheard(store) }
+
+// prompt is Heard for a peer that has not been found silent since.
+func (s *Store) prompt(store wire.StoreID) bool { return s.Heard(store) && !s.Silent(store) }
+
+// Ousted counts the leases that followers have revoked.
+func (s *Store) Ousted() uint64 { return s.env.Ousted.Load() }

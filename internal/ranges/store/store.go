@@ -146,7 +146,7 @@ func Open(cfg Config) (*Store, error) {
 		cfg.Liveness.Want(peers, solo)
 	})
 	s.env = replica.Env{Log: cfg.Log, Liveness: cfg.Liveness, Host: host{s}, LonelyAudits: rate.NewLimiter(1, 8), CatchUps: replica.NewCatchUps(), Env: holder.Env{
-		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.Heard, DiskFull: cfg.DiskFull, TakeRoom: cfg.TakeRoom, Horizon: &s.horizon.at,
+		Store: cfg.ID, Engine: cfg.Engine, Clock: cfg.Clock, Mono: cfg.Liveness.Mono, Heard: s.prompt, DiskFull: cfg.DiskFull, TakeRoom: cfg.TakeRoom, Horizon: &s.horizon.at,
 		AwaitedImports: make(chan uint64, 16), Reached: cfg.Liveness.Reached, Has: cfg.Has, Writable: cfg.Writable,
 		LostUntil: cfg.LostUntil, Past: cfg.Past, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
