@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
@@ -82,6 +83,7 @@ func TestHolderThatOneFollowerHearsKeepsItsLease(t *testing.T) {
 		require.Less(t, timed(func() {
 			require.Equal(t, wire.StoreID(1), (<-c.Start(2, against(1, Get("k", 0)))).Routes[0].Holder)
 		}), time.Millisecond)
+		time.Sleep(time.Millisecond)
 		c.Sever(1, 2, true)
 		requireSentAway(c, 2, against(1, Get("k", 0)))
 		c.Sever(1, 2, false)
@@ -233,17 +235,76 @@ func mustOust(c *Cluster, req *wire.Request) *wire.Response {
 	return c.Must(req)
 }
 
-// L14.
-func TestSuccessorStartsAboveAnEarlyVoteFromBeforePermits(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
-		c.Must(Put("k", "old"))
-		dropAppendsTo(c, 2, 3)
-		until := c.Must(partThatReads(c)).VoteUntil
-		require.Greater(t, until, hlc.Add(hlc.Timestamp(time.Now().UnixNano()), 400*time.Millisecond))
+// L11, L14: the holder has served under its support alone, and takes up permits just before it falls silent.
+func TestLeaseFromBeforePermitsIsOustedSafely(t *testing.T) {
+	takeUpPermits := func(c *Cluster) {
 		c.SetPermits(true)
-		time.Sleep(150 * time.Millisecond)
-		c.Crash(1)
+		time.Sleep(10 * time.Millisecond)
+		c.Cut(1, true)
 		c.SetFilter(nil)
-		require.Greater(t, mustOust(c, Put("k", "new")).Timestamp, until)
+	}
+	t.Run("read", func(t *testing.T) {
+		Run(t, 3, func(c *Cluster) {
+			c.Must(Put("k", "old"))
+			takeUpPermits(c)
+			mustOust(c, Put("k", "new"))
+			requireSentAway(c, 1, Get("k", 0))
+		})
+	})
+	t.Run("early vote", func(t *testing.T) {
+		Run(t, 3, func(c *Cluster) {
+			dropAppendsTo(c, 2, 3)
+			until := c.Must(partThatReads(c)).VoteUntil
+			require.Greater(t, until, hlc.Add(hlc.Timestamp(time.Now().UnixNano()), 400*time.Millisecond))
+			takeUpPermits(c)
+			require.Greater(t, mustOust(c, Put("k", "new")).Timestamp, until)
+		})
+	})
+}
+
+// L12: the setting has reached only the followers.
+func TestLeaseThatNeedsNoPermitsIsNotOusted(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Store(2).SetPermits(true)
+		c.Store(3).SetPermits(true)
+		c.Cut(1, true)
+		requireSentAway(c, 2, against(1, Put("k", "new")))
+		require.Equal(t, wire.StoreID(1), c.Store(2).Lookup(Key("k"), false).Holder)
+	})
+}
+
+// The voter is in doubt, so only an ordinary campaign can have its vote.
+func TestFailedOustingLeavesOrdinaryElectionsAlone(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return m.Kind != wire.RangeMessage_RAFT })
+		c.Crash(1)
+		requireSentAway(c, 2, against(1, Get("k", 0)))
+		c.Crash(3)
+		c.Restart(1)
+		c.Restart(3)
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			return from == 2 || !isRaft(m, raftpb.MsgPreVote)
+		})
+		require.Equal(t, "old", Value(c.Must(Get("k", 0))))
+	})
+}
+
+func TestPermitsComeWithHeartbeatsIfNothingElseDoes(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		c.SetFilter(func(_, _ wire.StoreID, _ *wire.RangeMessage) bool { return false })
+		require.Less(t, timed(func() { c.Must(Get("k", 0)) }), 50*time.Millisecond)
+		for range 100 {
+			time.Sleep(5 * time.Millisecond)
+			require.Less(t, timed(func() { c.Must(Get("k", 0)) }), time.Millisecond)
+		}
+	})
+}
+
+func TestUpkeepOfAnIdleStoreGetsItsPermits(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		require.Empty(t, c.Store(1).Unserved())
+		since := c.Must(Get("k", 0)).Timestamp
+		time.Sleep(time.Second)
+		require.NotEmpty(t, c.Store(1).Idle(c.T.Context(), keys.Users, since, since+1))
 	})
 }

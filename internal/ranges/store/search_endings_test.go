@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
@@ -41,6 +43,8 @@ const (
 	unheard plot = "unheard"
 	// As abrupt, but with hedged reads. Their questions may give an old disk away, so the first four plots do without.
 	hedgedAbruptly plot = "hedged"
+	// The witness holds a lease, and is replaced while its support goes on. It hears nothing of that, and then meets the old disk.
+	ousted plot = "ousted"
 )
 
 func (e ending) hedges() bool { return e.plot == unheard || e.plot == hedgedAbruptly }
@@ -52,6 +56,9 @@ func endings(w whereabouts) (all []ending) {
 	for _, old := range voters {
 		for _, witness := range without(voters, old) {
 			all = append(all, ending{abrupt, old, witness}, ending{powerCut, old, witness}, ending{unheard, old, witness}, ending{hedgedAbruptly, old, witness})
+			if w[witness] == inTouch && len(voters) > 2 {
+				all = append(all, ending{ousted, old, witness})
+			}
 			away := without(w.at(cutOff, down), witness)
 			if len(without(away, 4)) > 0 {
 				all = append(all, ending{gradual, old, witness})
@@ -83,21 +90,24 @@ func (e ending) play(s *stage, w whereabouts) {
 	case unheard:
 		e.forgetUnheard(s)
 		putBack = func() {}
+	case ousted:
+		e.forgetOusting(s)
+		putBack = func() {}
 	}
-	if e.plot != unheard {
-		s.write(sealTime)
-	}
-	if e.plot == unheard {
+	isBack := e.plot == unheard || e.plot == ousted
+	if isBack {
 		s.crash(without(s.stores, e.witness, e.old)...)
 	} else {
+		s.write(sealTime)
 		s.crash(without(s.stores, witnesses...)...)
 	}
 	if e.plot == powerCut {
 		s.crash(witnesses...)
 	}
 	putBack()
-	if e.plot == unheard {
+	if isBack {
 		s.SetFilter(nil)
+		s.SetHeartbeatFilter(nil)
 	}
 	eachPair(s.stores, s.stores, s.Sever, false)
 	s.bringBack(append(witnesses, e.old)...)
@@ -130,6 +140,32 @@ func (e ending) forgetUnheard(s *stage) {
 	putBack()
 	s.SetHeartbeatFilter(nil)
 	s.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isRaft(m, raftpb.MsgApp) })
+	s.bringBack(e.old)
+	time.Sleep(failoverTime)
+}
+
+// forgetOusting leaves the witness its support, but for that of the old disk, whose later positions it must not learn.
+func (e ending) forgetOusting(s *stage) {
+	s.moving.Wait()
+	_, _ = s.DoWithin(failoverTime, handOffTo(e.witness))
+	time.Sleep(10 * time.Millisecond)
+	var back atomic.Bool
+	between := func(from, to, a, b wire.StoreID) bool { return from == a && to == b || from == b && to == a }
+	passes := func(from, to wire.StoreID) bool {
+		if back.Load() {
+			return between(from, to, e.old, e.witness) || from != e.old && to != e.old && from != e.witness && to != e.witness
+		}
+		return from != e.witness && to != e.witness
+	}
+	s.SetFilter(func(from, to wire.StoreID, _ *wire.RangeMessage) bool { return passes(from, to) })
+	s.SetHeartbeatFilter(func(from, to wire.StoreID, h *wire.Heartbeat) bool {
+		return passes(from, to) || h.Permit == nil && from != e.old && to != e.old
+	})
+	putBack := s.CopyDisk(e.old)
+	s.bringBack(s.stores...)
+	s.write(time.Second)
+	putBack()
+	back.Store(true)
 	s.bringBack(e.old)
 	time.Sleep(failoverTime)
 }
@@ -196,12 +232,32 @@ func (s *stage) hedge(key string, shown func(value string)) {
 	readers.Wait()
 }
 
+// complain keeps telling every store that the holder of a key is silent, until stop is called.
+func (s *stage) complain(key string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var complaints sync.WaitGroup
+	complaints.Go(func() {
+		for pause := 20 * time.Millisecond; s.permits && pace.Sleep(ctx, pause); pause *= 2 {
+			for _, id := range s.stores {
+				for _, silent := range without(s.stores, id) {
+					s.Start(id, against(silent, &wire.Request{Key: Key(key), Describe: &wire.Describe{}}))
+				}
+			}
+		}
+	})
+	return func() {
+		cancel()
+		complaints.Wait()
+	}
+}
+
 // write tries a new key in each range. One that a follower has shown counts as acknowledged. What an only voter takes is on no other disk, and so does not count.
 func (s *stage) write(limit time.Duration) {
 	s.writes++
 	var writers sync.WaitGroup
 	for i, prefix := range searchKeys {
 		writers.Go(func() {
+			defer s.complain(prefix)()
 			key, shared := prefix+strconv.Itoa(s.writes), s.shared(prefix, limit)
 			var shown atomic.Bool
 			var hedges sync.WaitGroup

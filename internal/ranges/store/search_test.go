@@ -14,7 +14,9 @@ import (
 
 var searchDepth = flag.Int("search-depth", 1, "how many moves a history with an old disk has at most, where an interruption counts as one")
 
-// R4, R6, R14 to R16. A history is an opening, some moves, and an ending that puts one disk back. One move may be interrupted:
+var searchPermits = flag.Bool("search-permits", false, "have permits in all histories, and not only in those that end with an ousted holder")
+
+// R4, R6, R14 to R16, L11. A history is an opening, some moves, and an ending that puts one disk back. One move may be interrupted:
 // what follows then begins at each of its messages and syncs in turn. journal/decisions/search.md says what that covers.
 func TestNoShortHistoryWithOneOldDiskLosesAWrite(t *testing.T) {
 	openings, depth := openings, *searchDepth
@@ -83,9 +85,11 @@ func (h history) play(t *testing.T, e ending, moment int) (reached bool) {
 		if e.hedges() {
 			c.AllowHedges()
 		}
+		permits := *searchPermits || e.plot == ousted
+		c.SetPermits(permits)
 		h.opening.make(c)
 		s := newStage(c, h.whereabouts.stores())
-		s.hedges = e.hedges()
+		s.hedges, s.permits = e.hedges(), permits
 		defer s.moving.Wait()
 		for i, m := range h.moves {
 			if i == h.interrupted {
@@ -111,6 +115,8 @@ type stage struct {
 	moving  sync.WaitGroup
 	// hedges says that every write and read is also asked for by a hedged read.
 	hedges bool
+	// permits says that the followers are asked to replace the holder of each write that is late.
+	permits bool
 	// writes counts the rounds of writes, and acknowledged has the keys that each range took.
 	writes       int
 	acknowledged [len(searchKeys)][]string
