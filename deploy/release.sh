@@ -27,7 +27,7 @@ for platform in "$@"; do
   done
   cp -R LICENSE README.md CHANGELOG.md docs "$dir"
   cp api/*.proto "$dir/api"
-  cp -R deploy/{alerts.yml,chart,waybill.env,waybill.service} "$dir/deploy"
+  cp -R deploy/{alerts.yml,chart,dashboard.json,waybill.env,waybill.service} "$dir/deploy"
   tar -czf "$out/$name.tar.gz" -C "$work" "$name"
   echo "$out/$name.tar.gz"
 done
