@@ -45,7 +45,7 @@ const (
 var symptoms = []struct {
 	cause Cause
 	step  func(evidence) int
-}{{CPU, evidence.cpu}, {Writes, evidence.writes}, {Reads, evidence.reads}, {Link, evidence.link}, {Relapses, evidence.relapses}, {Stalls, evidence.stalls}}
+}{{CPU, evidence.cpu}, {Writes, evidence.writes}, {Reads, evidence.reads}, {Link, evidence.link}, {Relapses, evidence.relapses}, {Stalls, evidence.stalls}, {Silences, evidence.silences}}
 
 // evidence is all that is known at one look.
 type evidence struct {
