@@ -112,6 +112,9 @@ func (e ending) play(s *stage, w whereabouts) {
 	eachPair(s.stores, s.stores, s.Sever, false)
 	s.bringBack(append(witnesses, e.old)...)
 	s.read(shortSealTime) // They may wait.
+	if s.T.Failed() {
+		return // Logs that have forked may never come to rest.
+	}
 
 	s.bringBack(s.stores...)
 	for range 20 {
