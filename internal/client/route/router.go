@@ -78,6 +78,8 @@ type Members interface {
 	Address(wire.StoreID) (string, bool)
 	// Live reports whether a store has given a sign of life lately.
 	Live(wire.StoreID) bool
+	// Slow reports whether a store's node says that it is much slower than its peers.
+	Slow(wire.StoreID) bool
 	// Changed returns a channel that is closed when a member joins, leaves, moves or is heard again.
 	Changed() <-chan struct{}
 }
@@ -180,6 +182,9 @@ func (r *Router) Stores() []wire.StoreID {
 	}
 	return r.nodeList.stores()
 }
+
+// Slow reports whether a store's node is known to be much slower than its peers. Only a node's router knows.
+func (r *Router) Slow(store wire.StoreID) bool { return r.node != nil && r.node.Members.Slow(store) }
 
 // CachedGeneration returns the generation of the range that Cached would, or zero. It decodes no route.
 func (r *Router) CachedGeneration(key []byte) uint64 { return r.table.Hint(key, false).Generation() }
