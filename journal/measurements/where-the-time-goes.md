@@ -10,3 +10,58 @@ One machine of 32 cores carries an eighth of that rate. Its processes share one 
 | 30 servers of 8 cores, 60,000 ranges | The main job's full size |
 | 16 client machines of 8 cores | [Twelve had too little room](fleet-main-job.md#what-the-third-run-showed) |
 | 20 M shipments, and then 200 M with most memory taken away | The first compares with earlier runs, and its purge ends in minutes. The second fills half of each disk |
+
+**Mostly waiting.** In no phase did the nodes use a third of their cores. Jobs wait for round trips and for one robbed machine, and requests for rounds and for robbed machines.
+
+## The first table
+
+One run of `9fd01eab`, with `hedged_reads` on and all else at its default: 20 M shipments, 1.73 M requests/s for 318 s, 500 lease moves a second. No answer was wrong and no request failed.
+The rows fit in memory, since [the larger load failed](#hard-cases). The machines are [shared and virtual](../../docs/fleet.md#machines), 3 ms apart, and differ in speed by a factor of 2.8.
+Their hosts took 12% of the servers' time: 61% from node 1, 49% from node 17, and under 20% from all but one other.
+
+Times are in seconds. *Half*, *90%* and *last* say when so many nodes had finished their last task. The shares are of all 240 cores, in percent:
+the nodes' own code; the kernel and the network's tunnel, which is nearly all sending; waiting for the disk; stolen; idle. Jobs under traffic include its share.
+
+| Phase | Took | Limit | Half, 90%, last | Code | Sending | Disk | Stolen | Idle | What it waited for, and why the last were last |
+|---|---|---|---|---|---|---|---|---|---|
+| Split into 60,000 | 19 | 1.7 (a) | One node does it | 5 | 13 | 1 | 10 | 70 | Commits: 128 splits at a time, of 35 ms each |
+| Load, 11 GB | 42 | 4.4 (b) | 21, 26, 40, by import | 8 | 15 | 1 | 10 | 66 | A slower machine. Every import deals tasks to all nodes, and node 1 or 17 ended 22 of the 32 large ones |
+| Traffic | 318 | Given | All together | 20 | 26 | 1 | 12 | 41 | See the next table |
+| Full backup, 10 GB | 72 | 1.8 (b); 29 (c) | 62, 66, 71 | 20 | 25 | 1 | 13 | 40 | 15 s for two visits to every range, 256 at a time. Then `backup_rate`, on the 24 nodes with leases. The last had 24 tasks, against 21 |
+| Incremental, 1.4 GB | 29 | 0.5 (d); 4 (c) | 26, 26, 26 | 19 | 27 | 1 | 11 | 43 | 20 s to record the link in every range, from node 1 |
+| Import until held, 14.5 M rows | 24 | 0.5 (b); 9 (c) | 22, 22, 23 | 22 | 27 | 1 | 13 | 36 | Sorting 5.5 s, of which node 1 the last. Beginning in 10,000 ranges 3 s. Then `import_rate` |
+| Its abort | 18 | 0.2 (d); 5 (c) | One node drives it | 20 | 26 | 1 | 11 | 40 | Two steps in 10,000 ranges, 30 at a time |
+| Import that commits | 57 | 0.5 (b); 12 (c) | 36, 37, 37 | 21 | 27 | 1 | 11 | 40 | Sorting 10 s, where 90% were done in 5.2. Then 33 s of steps in the ranges, 30 at a time |
+| Purge, 21 M rows | 113 | 5 (c) | All together | 19 | 27 | 1 | 11 | 43 | The workload: each of 32 clients sends one transaction of 256 keys at a time |
+| Restore, 11 GB | 18 | 3.1 (b) | 9, 10, 18 | 9 | 19 | 2 | 9 | 62 | A slower machine. Node 1 was dealt eight tasks at the start, and took 13 s for some |
+
+- (a) The CPU time that the nodes spent on it, spread over all cores.
+- (b) The bytes that the busiest kind of machine must take in, at 350 MB/s, which is the most that one was seen to send. A load's rows arrive once as they are and twice compressed, and a restore's three times compressed.
+- (c) What the default `backup_rate` or `import_rate` allows 240 cores beside traffic.
+- (d) One commit for each range and step, at the 122,000 a second that the traffic made.
+
+| Requests, ms | Median | Slowest 1% | Limit | Where the median's time went |
+|---|---|---|---|---|
+| The bare echo, at the same rate | 5.8 | 29 to 37 | 3, a round trip | 2 in its own rounds of 4 ms |
+| Reads | 10.5 | 212; 74 in the median second | 3 | The echo's 5.8, and 2.0 on the holder, mostly behind a hot key's writes. The rest is in the client, whose machines were 60% busy |
+| Transactions | 39 | 602; 426 in the median second | 9.4: three round trips and a sync | A read, and then 22 on the holder, of which the network and the sync need 3.4. The rest of that is rounds |
+
+The nodes used 65 cores, for 35,500 row operations a core-second, and the clients 53. A node sent 20,000 packets a second, one for every three requests.
+Its CPU went to system calls (19%), the store's loop (19), compactions (12), gets (11), commits' evaluation (6) and scans (5).
+
+All clients had much the same tail, so it was the nodes': hosts robbed them in turn, nodes called themselves slow 150 times in 20 minutes, and about six held no leases at any time.
+The transactions' tail is that of the hottest keys, whose locks visit the clients one after another.
+
+## Hard cases
+
+| What was tried | What happened |
+|---|---|
+| A node paused for 8 s | Its ranges were away for 2.1 s. The reads' p99 was over 1 s for two seconds |
+| A node killed | 2.3 s. The slowest transaction took 10.6 s |
+| 100 ms more on a node's link, for 15 s | The slowest probe took 0.2 s, and the reads' p99 was over 0.1 s for two seconds |
+| A disk capped at 20 operations a second | The worst fault: 3.9 s, and a reads' p99 over 0.4 s for seven seconds |
+| New client handles | Their first second has a median of 0.4 to 0.7 s, while they learn 60,000 routes |
+| 2.6 M requests/s | Answered, with a p99 of 3.9 s. **Two ranges were away for 100 s.** Node 1 had left probation in a pause of the traffic (bug 2500), was handed their leases, and was too far behind to serve or to step down |
+| 3.5 M requests/s, for 10 s | 3.4 M were answered, with a p99 of 2 s. The clients' machines were full, and the servers' two thirds |
+| 260 M shipments, with 4.6 GiB of memory a node | **The load failed on a full disk,** with the others 40% full. The split had dealt nodes 2,900 to 12,500 replicas each (bug 2501) |
+| `hedged_reads` off and on, in turns of 12 s | A quarter of all gets wait for a write while it is on, which adds 0.5 to 1 ms to the median. About 120 hedges a second were answered |
