@@ -228,7 +228,12 @@ type IndexRecord struct {
 	// The job that fills it, or has.
 	Job uint64 `protobuf:"fixed64,3,opt,name=job,proto3" json:"job,omitempty"`
 	// Zero until it is filled.
-	WholeFrom     uint64 `protobuf:"fixed64,4,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	WholeFrom uint64 `protobuf:"fixed64,4,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
+	// In a standby: the ID that the index has in the primary, and a time at which it was whole there.
+	Source      uint64 `protobuf:"fixed64,5,opt,name=source,proto3" json:"source,omitempty"`
+	SourceWhole uint64 `protobuf:"fixed64,6,opt,name=source_whole,json=sourceWhole,proto3" json:"source_whole,omitempty"`
+	// Set while a standby serves lookups.
+	Mirror        *IndexMirror `protobuf:"bytes,7,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +296,89 @@ func (x *IndexRecord) GetWholeFrom() uint64 {
 	return 0
 }
 
+func (x *IndexRecord) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *IndexRecord) GetSourceWhole() uint64 {
+	if x != nil {
+		return x.SourceWhole
+	}
+	return 0
+}
+
+func (x *IndexRecord) GetMirror() *IndexMirror {
+	if x != nil {
+		return x.Mirror
+	}
+	return nil
+}
+
+// IndexMirror says that every row which was live at any time between two of the primary's has its entry.
+type IndexMirror struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	From    uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	Through uint64                 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
+	// A time of the standby's own at which those entries are all there.
+	EntriesAt     uint64 `protobuf:"fixed64,3,opt,name=entries_at,json=entriesAt,proto3" json:"entries_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexMirror) Reset() {
+	*x = IndexMirror{}
+	mi := &file_api_wire_index_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexMirror) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexMirror) ProtoMessage() {}
+
+func (x *IndexMirror) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_index_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexMirror.ProtoReflect.Descriptor instead.
+func (*IndexMirror) Descriptor() ([]byte, []int) {
+	return file_api_wire_index_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IndexMirror) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *IndexMirror) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *IndexMirror) GetEntriesAt() uint64 {
+	if x != nil {
+		return x.EntriesAt
+	}
+	return 0
+}
+
 // IndexSpec is what an index's job does. It has either field, or both.
 type IndexSpec struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -302,7 +390,7 @@ type IndexSpec struct {
 
 func (x *IndexSpec) Reset() {
 	*x = IndexSpec{}
-	mi := &file_api_wire_index_proto_msgTypes[3]
+	mi := &file_api_wire_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +402,7 @@ func (x *IndexSpec) String() string {
 func (*IndexSpec) ProtoMessage() {}
 
 func (x *IndexSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_index_proto_msgTypes[3]
+	mi := &file_api_wire_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +415,7 @@ func (x *IndexSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSpec.ProtoReflect.Descriptor instead.
 func (*IndexSpec) Descriptor() ([]byte, []int) {
-	return file_api_wire_index_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IndexSpec) GetDrop() *Index {
@@ -351,15 +439,18 @@ type IndexCheckpoint struct {
 	// The rows below this key have their entries.
 	Key  []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Rows uint64 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	// At or above the commits of those entries, and of all puts that lack theirs.
-	Timestamp     uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// At or above the commits of those entries, and the times as of which their rows were read.
+	Written uint64 `protobuf:"fixed64,4,opt,name=written,proto3" json:"written,omitempty"`
+	Read    uint64 `protobuf:"fixed64,5,opt,name=read,proto3" json:"read,omitempty"`
+	// In a standby: the versions after this time have yet to get their entries.
+	Since         uint64 `protobuf:"fixed64,6,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexCheckpoint) Reset() {
 	*x = IndexCheckpoint{}
-	mi := &file_api_wire_index_proto_msgTypes[4]
+	mi := &file_api_wire_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +462,7 @@ func (x *IndexCheckpoint) String() string {
 func (*IndexCheckpoint) ProtoMessage() {}
 
 func (x *IndexCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_index_proto_msgTypes[4]
+	mi := &file_api_wire_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +475,7 @@ func (x *IndexCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexCheckpoint.ProtoReflect.Descriptor instead.
 func (*IndexCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_index_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IndexCheckpoint) GetVersion() uint32 {
@@ -408,9 +499,23 @@ func (x *IndexCheckpoint) GetRows() uint64 {
 	return 0
 }
 
-func (x *IndexCheckpoint) GetTimestamp() uint64 {
+func (x *IndexCheckpoint) GetWritten() uint64 {
 	if x != nil {
-		return x.Timestamp
+		return x.Written
+	}
+	return 0
+}
+
+func (x *IndexCheckpoint) GetRead() uint64 {
+	if x != nil {
+		return x.Read
+	}
+	return 0
+}
+
+func (x *IndexCheckpoint) GetSince() uint64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -435,21 +540,31 @@ const file_api_wire_index_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\a\n" +
 	"\x03END\x10\x02\x12\n" +
 	"\n" +
-	"\x06UNMARK\x10\x03\"\x83\x01\n" +
+	"\x06UNMARK\x10\x03\"\xf1\x01\n" +
 	"\vIndexRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12)\n" +
 	"\x05index\x18\x02 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x06R\x03job\x12\x1d\n" +
 	"\n" +
-	"whole_from\x18\x04 \x01(\x06R\twholeFrom\"a\n" +
+	"whole_from\x18\x04 \x01(\x06R\twholeFrom\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\x06R\x06source\x12!\n" +
+	"\fsource_whole\x18\x06 \x01(\x06R\vsourceWhole\x121\n" +
+	"\x06mirror\x18\a \x01(\v2\x19.waybill.wire.IndexMirrorR\x06mirror\"Z\n" +
+	"\vIndexMirror\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x1d\n" +
+	"\n" +
+	"entries_at\x18\x03 \x01(\x06R\tentriesAt\"a\n" +
 	"\tIndexSpec\x12'\n" +
 	"\x04drop\x18\x01 \x01(\v2\x13.waybill.wire.IndexR\x04drop\x12+\n" +
-	"\x06create\x18\x02 \x01(\v2\x13.waybill.wire.IndexR\x06create\"o\n" +
+	"\x06create\x18\x02 \x01(\v2\x13.waybill.wire.IndexR\x06create\"\x95\x01\n" +
 	"\x0fIndexCheckpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x06R\ttimestampB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12\x18\n" +
+	"\awritten\x18\x04 \x01(\x06R\awritten\x12\x12\n" +
+	"\x04read\x18\x05 \x01(\x06R\x04read\x12\x14\n" +
+	"\x05since\x18\x06 \x01(\x06R\x05sinceB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_index_proto_rawDescOnce sync.Once
@@ -464,26 +579,28 @@ func file_api_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_wire_index_proto_goTypes = []any{
 	(IndexStep_Step)(0),     // 0: waybill.wire.IndexStep.Step
 	(*Index)(nil),           // 1: waybill.wire.Index
 	(*IndexStep)(nil),       // 2: waybill.wire.IndexStep
 	(*IndexRecord)(nil),     // 3: waybill.wire.IndexRecord
-	(*IndexSpec)(nil),       // 4: waybill.wire.IndexSpec
-	(*IndexCheckpoint)(nil), // 5: waybill.wire.IndexCheckpoint
+	(*IndexMirror)(nil),     // 4: waybill.wire.IndexMirror
+	(*IndexSpec)(nil),       // 5: waybill.wire.IndexSpec
+	(*IndexCheckpoint)(nil), // 6: waybill.wire.IndexCheckpoint
 }
 var file_api_wire_index_proto_depIdxs = []int32{
 	0, // 0: waybill.wire.IndexStep.step:type_name -> waybill.wire.IndexStep.Step
 	1, // 1: waybill.wire.IndexStep.index:type_name -> waybill.wire.Index
 	1, // 2: waybill.wire.IndexRecord.index:type_name -> waybill.wire.Index
-	1, // 3: waybill.wire.IndexSpec.drop:type_name -> waybill.wire.Index
-	1, // 4: waybill.wire.IndexSpec.create:type_name -> waybill.wire.Index
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 3: waybill.wire.IndexRecord.mirror:type_name -> waybill.wire.IndexMirror
+	1, // 4: waybill.wire.IndexSpec.drop:type_name -> waybill.wire.Index
+	1, // 5: waybill.wire.IndexSpec.create:type_name -> waybill.wire.Index
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_index_proto_init() }
@@ -497,7 +614,7 @@ func file_api_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_index_proto_rawDesc), len(file_api_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

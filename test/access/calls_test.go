@@ -114,6 +114,7 @@ func grpcExamples(now uint64) map[string][]example[proto.Message] {
 		},
 		// What these tell of others' keys has tests of its own.
 		api.KV_TxnStatus_FullMethodName: keyless, wire.Feed_Idle_FullMethodName: keyless,
+		api.KV_Lookup_FullMethodName: keyless, wire.Lookups_Page_FullMethodName: keyless, wire.Lookups_Refresh_FullMethodName: keyless,
 		api.Batch_Stream_FullMethodName: keyless,
 		api.KV_Now_FullMethodName:       keyless, wire.Routing_Now_FullMethodName: keyless, wire.Routing_Nodes_FullMethodName: keyless,
 	}
@@ -167,6 +168,7 @@ func (c *caller) batchCalls(now uint64) (calls []call) {
 		"get": same[api.KV_Get_FullMethodName], "scan": same[api.KV_Scan_FullMethodName],
 		"count": same[api.KV_Count_FullMethodName], "txn": same[api.KV_Txn_FullMethodName],
 		"status": {{nothing, func(string) m { return &api.TxnStatusRequest{Id: "x"} }}},
+		"lookup": {{nothing, func(string) m { return &api.LookupRequest{Index: "x"} }}},
 		"now":    {{nothing, func(string) m { return &api.NowRequest{} }}},
 		"cursor": {
 			{toRead, func(p string) m { return &api.CursorRequest{Span: spanUnder(p)} }},
@@ -231,6 +233,7 @@ func (c *caller) httpCalls() (calls []call) {
 		"/v1/txn":        {{toWrite, `{"then":[{"delete":{"key":"@k"}}]}`}, {toRead, `{"if":[{"key":"@k","absent":true}]}`}},
 		"/v1/lock":       {{toRead, `{"owner":{"id":"1","since":"1"},"keys":[{"key":"@k"}]}`}},
 		"/v1/txn/status": {{nothing, `{"id":"x"}`}},
+		"/v1/lookup":     {{nothing, `{"index":"x"}`}},
 		"/v1/now":        {{nothing, `{}`}},
 	}
 	client := c.web()

@@ -41,7 +41,7 @@ var (
 
 // Indexes is what a node's lookups need to know.
 type Indexes interface {
-	// Whole returns an index that has been filled. Unless afresh is set, it may be one that has been dropped since.
+	// Whole returns an index that has been filled, or that a standby mirrors. Unless afresh is set, it may be one that has been dropped since.
 	Whole(ctx context.Context, name string, afresh bool) (*wire.IndexRecord, error)
 	// Stale hears of entries that their rows no longer have. It must not block.
 	Stale(index *wire.Index, entries [][]byte)
@@ -85,6 +85,8 @@ type pager struct {
 	// lookup began. Until then that is known only of the keys in fresh, and perhaps of the entries.
 	moves, certain, entriesFresh bool
 	fresh                        map[string]bool
+	// entriesAt, in a standby, is when the entries are read.
+	entriesAt hlc.Timestamp
 }
 
 func (db *DB) pageOf(ctx context.Context, q *wire.IndexQuery, afresh bool) (*wire.IndexPage, error) {
@@ -119,6 +121,9 @@ func (db *DB) newPager(ctx context.Context, q *wire.IndexQuery, afresh bool) (*p
 	}
 	if p.entries, err = entriesAhead(p.index, q); err != nil {
 		return nil, err
+	}
+	if record.Mirror != nil {
+		return p, p.onStandby(ctx, record)
 	}
 	p.moves = q.InTxn || q.Timestamp == 0
 	p.certain = !p.moves || q.Timestamp != 0 && len(spansOf(q.Fresh).Gaps(p.index.Rows())) == 0
@@ -204,7 +209,7 @@ func (p *pager) read(ctx context.Context) (*wire.IndexPage, error) {
 }
 
 func (p *pager) scanEntries(ctx context.Context, s span.Span, limit int) (*wire.Response, error) {
-	scan := &wire.Scan{Timestamp: p.at, Limit: uint32(limit), Reverse: p.reverse, KeysOnly: true, OfIndex: true}
+	scan := &wire.Scan{Timestamp: cmp.Or(p.entriesAt, p.at), Limit: uint32(limit), Reverse: p.reverse, KeysOnly: true, OfIndex: p.entriesAt == 0}
 	if !p.certain && !p.entriesFresh {
 		scan.UncertainUntil = hlc.Max
 	}

@@ -35,7 +35,9 @@ type backfill struct {
 	*Service
 	job   *job.Handle
 	index *wire.Index
-	saved *wire.IndexCheckpoint
+	// sourceWhole is that of the index's record.
+	sourceWhole hlc.Timestamp
+	saved       *wire.IndexCheckpoint
 }
 
 // fill goes on from the checkpoint, to the end of the prefix.
@@ -44,12 +46,16 @@ func (f *backfill) fill(ctx context.Context) error {
 	if rest.Empty() {
 		return nil
 	}
+	at, err := f.snapshot(ctx)
+	if err != nil {
+		return err
+	}
 	var entries [][]byte
 	var passed []byte
 	var read hlc.Timestamp
 	saver := job.NewSaver(saveEvery)
 	f.job.Report("filling", f.saved.Rows, 0, "rows")
-	for page, err := range f.DB.Pages(ctx, rest, kv.ScanOptions{Long: true}) {
+	for page, err := range f.DB.Pages(ctx, rest, kv.ScanOptions{At: at, Long: true}) {
 		if err != nil {
 			return err
 		}
@@ -81,17 +87,23 @@ func (f *backfill) fill(ctx context.Context) error {
 
 // flush stores the entries of the rows below a key, which were read at a time.
 func (f *backfill) flush(ctx context.Context, entries [][]byte, below []byte, read hlc.Timestamp) error {
+	if err := f.put(ctx, entries); err != nil {
+		return err
+	}
+	f.saved.Key, f.saved.Rows, f.saved.Read = bytes.Clone(below), f.saved.Rows+uint64(len(entries)), max(f.saved.Read, read)
+	f.job.Report("filling", f.saved.Rows, 0, "rows")
+	return nil
+}
+
+// put fails with ABORTED once the index has been dropped.
+func (f *backfill) put(ctx context.Context, entries [][]byte) error {
 	if _, _, err := f.stored(ctx, f.index); err != nil {
 		return err
 	}
 	slices.SortFunc(entries, bytes.Compare)
-	written, err := f.writeAll(ctx, entries, func(tx *kv.Tx, entry []byte) error { return tx.Put(entry, nil) })
-	if err != nil {
-		return err
-	}
-	f.saved.Key, f.saved.Rows, f.saved.Timestamp = bytes.Clone(below), f.saved.Rows+uint64(len(entries)), max(f.saved.Timestamp, read, written)
-	f.job.Report("filling", f.saved.Rows, 0, "rows")
-	return nil
+	written, err := f.writeAll(ctx, slices.CompactFunc(entries, bytes.Equal), func(tx *kv.Tx, entry []byte) error { return tx.Put(entry, nil) })
+	f.saved.Written = max(f.saved.Written, written)
+	return err
 }
 
 func (f *backfill) save(ctx context.Context) error {

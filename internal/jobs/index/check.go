@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tallowmere/waybill/api"
@@ -20,16 +21,17 @@ func (s *Service) CheckIndex(ctx context.Context, req *api.CheckIndexRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	x, found := record.Index, &api.CheckIndexResponse{Timestamp: max(now, record.WholeFrom)}
+	x, found := record.Index, &api.CheckIndexResponse{Timestamp: cmp.Or(record.Mirror.GetThrough(), max(now, record.WholeFrom))}
+	entriesAt := cmp.Or(record.Mirror.GetEntriesAt(), found.Timestamp)
 	for page, err := range s.DB.Pages(ctx, x.Rows(), kv.ScanOptions{At: found.Timestamp, Long: true}) {
 		if err == nil {
-			err = s.checkRows(ctx, x, page.Rows, found)
+			err = s.checkRows(ctx, x, page.Rows, entriesAt, found)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	entries, err := s.DB.Count(ctx, x.Entries(), found.Timestamp, hlc.Max)
+	entries, err := s.DB.Count(ctx, x.Entries(), entriesAt, hlc.Max)
 	if err == nil {
 		_, _, err = s.stored(ctx, x) // A drop would have left entries missing.
 	}
@@ -37,7 +39,7 @@ func (s *Service) CheckIndex(ctx context.Context, req *api.CheckIndexRequest) (*
 	return found, err
 }
 
-func (s *Service) checkRows(ctx context.Context, x *wire.Index, rows []*wire.Row, found *api.CheckIndexResponse) error {
+func (s *Service) checkRows(ctx context.Context, x *wire.Index, rows []*wire.Row, entriesAt hlc.Timestamp, found *api.CheckIndexResponse) error {
 	var wanted [][]byte
 	for _, row := range rows {
 		if entry, err := indexing.Append(nil, x, row.Key, row.Value); err != nil {
@@ -47,7 +49,7 @@ func (s *Service) checkRows(ctx context.Context, x *wire.Index, rows []*wire.Row
 		}
 	}
 	s.Throttle.Pay(ctx, len(wanted)*entryCost)
-	entries, err := s.DB.GetMany(ctx, wanted, found.Timestamp)
+	entries, err := s.DB.GetMany(ctx, wanted, entriesAt)
 	for _, entry := range entries {
 		if found.Rows++; entry.Deleted {
 			found.Missing++

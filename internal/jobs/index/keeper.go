@@ -95,10 +95,12 @@ func (s *Service) refill(ctx context.Context, old *wire.Index) error {
 	x := old.CloneVT()
 	x.Id = api.NewJobID()
 	_, err := s.submit(ctx, x.Id, "after a loss of history, fill again the "+describe(x), &wire.IndexSpec{Drop: old, Create: x}, func(tx *kv.Tx) error {
-		if _, err := read(tx, old); err != nil {
+		record, err := read(tx, old)
+		if err != nil {
 			return err
 		}
-		return s.putNew(tx, x)
+		record.Index = x
+		return s.putNew(tx, record)
 	})
 	if err == nil {
 		probeRefilled.Hit()

@@ -76,35 +76,49 @@ func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 
 // create marks the rows' ranges, gives the rows that are there their entries, and only then lets lookups in.
 func (r runner) create(ctx context.Context, h *job.Handle, x *wire.Index) (rows uint64, err error) {
-	f := &backfill{Service: r.Service, job: h, saved: &wire.IndexCheckpoint{Version: checkpointVersion, Key: x.Rows().Start}}
-	if err := persistence.Do(ctx, passing, func() (err error) {
-		f.index, _, err = r.stored(ctx, x)
-		return err
-	}); err != nil {
-		return 0, err
-	}
+	f := &backfill{Service: r.Service, job: h, index: x, saved: &wire.IndexCheckpoint{Version: checkpointVersion, Key: x.Rows().Start}}
+	steps := []func(context.Context) error{f.load, f.mark, f.awaitStandby, f.fill, f.follow, f.open}
 	if h.Checkpoint() != nil {
-		f.saved, err = systable.Unmarshal[wire.IndexCheckpoint](h.Checkpoint(), checkpointVersion)
-	} else {
-		err = persistence.Do(ctx, passing, func() error { return f.mark(ctx) })
+		if f.saved, err = systable.Unmarshal[wire.IndexCheckpoint](h.Checkpoint(), checkpointVersion); err != nil {
+			return 0, err
+		}
+		steps = slices.Delete(steps, 1, 3)
 	}
-	if err == nil {
-		err = persistence.Do(ctx, passing, func() error { return f.fill(ctx) })
+	for _, step := range steps {
+		if err := persistence.Do(ctx, passing, func() error { return step(ctx) }); err != nil {
+			return 0, err
+		}
 	}
-	if err == nil {
-		err = persistence.Do(ctx, passing, func() error { return r.open(ctx, f.index, f.saved.Timestamp) })
-	}
-	return f.saved.GetRows(), err
+	return f.saved.Rows, nil
 }
 
-// stored returns an index as its record has it, and a time at which it had not been dropped.
-func (s *Service) stored(ctx context.Context, x *wire.Index) (*wire.Index, hlc.Timestamp, error) {
-	var record *wire.IndexRecord
-	at, err := s.DB.View(ctx, func(tx *kv.Tx) (err error) {
+// stored returns an index's record, and a time at which it had not been dropped.
+func (s *Service) stored(ctx context.Context, x *wire.Index) (record *wire.IndexRecord, at hlc.Timestamp, err error) {
+	at, err = s.DB.View(ctx, func(tx *kv.Tx) (err error) {
 		record, err = read(tx, x)
 		return err
 	})
-	return record.GetIndex(), at, err
+	return record, at, err
+}
+
+// edit changes an index's record, unless that says that it is whole.
+func (s *Service) edit(ctx context.Context, x *wire.Index, change func(*wire.IndexRecord)) (hlc.Timestamp, error) {
+	return s.DB.Update(ctx, func(tx *kv.Tx) error {
+		record, err := read(tx, x)
+		if err != nil || record.WholeFrom != 0 {
+			return err
+		}
+		change(record)
+		return systable.Put(tx, recordKey(x.Name), record)
+	})
+}
+
+func (f *backfill) load(ctx context.Context) error {
+	record, _, err := f.stored(ctx, f.index)
+	if err == nil {
+		f.index, f.sourceWhole = record.Index, record.SourceWhole
+	}
+	return err
 }
 
 func (f *backfill) mark(ctx context.Context) (err error) {
@@ -115,31 +129,24 @@ func (f *backfill) mark(ctx context.Context) (err error) {
 	if _, _, err := f.stored(ctx, f.index); err != nil {
 		return err
 	}
-	f.saved.Timestamp, err = f.step(ctx, f.index.Rows(), wire.IndexStep_MARK, f.index, 0)
+	f.saved.Written, err = f.step(ctx, f.index.Rows(), wire.IndexStep_MARK, f.index, 0)
 	if api.HasCode(err, api.Code_SPAN_BUSY) {
 		f.job.Report(api.AsError(err).Message, 0, 0, "")
 	}
 	return err
 }
 
-func (s *Service) open(ctx context.Context, x *wire.Index, filled hlc.Timestamp) error {
-	_, alive, err := s.stored(ctx, x)
+func (f *backfill) open(ctx context.Context) error {
+	// No sweep may come at a time that a standby's lookup reads.
+	alive, err := f.edit(ctx, f.index, func(record *wire.IndexRecord) { record.Mirror = nil })
 	if err != nil {
 		return err
 	}
 	// A range may have been opened before, at an earlier time, but none at a later one than it answers.
-	from, err := s.step(ctx, x.Entries(), wire.IndexStep_OPEN, x, max(filled, alive))
-	if err != nil {
-		return err
+	from, err := f.step(ctx, f.index.Entries(), wire.IndexStep_OPEN, f.index, max(f.saved.Read, f.saved.Written, alive))
+	if err == nil {
+		_, err = f.edit(ctx, f.index, func(record *wire.IndexRecord) { record.WholeFrom, record.Mirror = from, nil })
 	}
-	_, err = s.DB.Update(ctx, func(tx *kv.Tx) error {
-		record, err := read(tx, x)
-		if err != nil || record.WholeFrom != 0 {
-			return err
-		}
-		record.WholeFrom = from
-		return systable.Put(tx, recordKey(x.Name), record)
-	})
 	return err
 }
 
@@ -156,11 +163,20 @@ func (s *Service) drop(ctx context.Context, x *wire.Index) error {
 
 // unmark lets some keys be put without entries, above every time at which a lookup or a transaction that made one can be (N2).
 func (s *Service) unmark(ctx context.Context, x *wire.Index, rows span.Span) error {
-	ended, err := s.step(ctx, x.Entries(), wire.IndexStep_END, x, 0)
+	ended, err := s.end(ctx, x)
 	if err == nil {
 		_, err = s.step(ctx, rows, wire.IndexStep_UNMARK, x, ended)
 	}
 	return err
+}
+
+// end stops the lookups of an index whose record is gone. Whatever deletes its entries afterwards lies above every reading of that record.
+func (s *Service) end(ctx context.Context, x *wire.Index) (hlc.Timestamp, error) {
+	gone, err := systable.Now(ctx, s.DB)
+	if err != nil {
+		return 0, err
+	}
+	return s.step(ctx, x.Entries(), wire.IndexStep_END, x, gone)
 }
 
 // step takes some keys through a step, and returns the highest of their ranges' timestamps.

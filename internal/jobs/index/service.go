@@ -33,6 +33,8 @@ const (
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
 
+var errReadOnly = api.Errorf(api.Code_READ_ONLY, "the cluster takes no writes. A standby gets its indexes from its primary, so change them there")
+
 // Config is what a Service needs of its node.
 type Config struct {
 	DB       *kv.DB
@@ -130,9 +132,14 @@ func (s *Service) CreateIndex(ctx context.Context, req *api.CreateIndexRequest) 
 		return nil, cmp.Or(err, protocol.Indexes.Require("an index", protocol.V6))
 	}
 	if s.TakesNoWrites() {
-		return nil, api.Errorf(api.Code_READ_ONLY, "the cluster takes no writes, and so no index: on a standby, create it after the promotion")
+		return nil, errReadOnly
 	}
-	return s.submit(ctx, req.Id, "create the "+describe(x), &wire.IndexSpec{Create: x}, func(tx *kv.Tx) error {
+	return s.create(ctx, &wire.IndexRecord{Index: x})
+}
+
+func (s *Service) create(ctx context.Context, record *wire.IndexRecord) (*api.Job, error) {
+	x := record.Index
+	return s.submit(ctx, x.Id, "create the "+describe(x), &wire.IndexSpec{Create: x}, func(tx *kv.Tx) error {
 		records, err := readAll(tx)
 		if err == nil {
 			err = checkRoom(x, records)
@@ -140,7 +147,7 @@ func (s *Service) CreateIndex(ctx context.Context, req *api.CreateIndexRequest) 
 		if err != nil {
 			return err
 		}
-		return s.putNew(tx, x)
+		return s.putNew(tx, record)
 	})
 }
 
@@ -153,7 +160,14 @@ func (s *Service) DropIndex(ctx context.Context, req *api.DropIndexRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	started, err := s.submit(ctx, req.Id, "drop the "+describe(record.Index), &wire.IndexSpec{Drop: record.Index}, func(tx *kv.Tx) error {
+	if s.TakesNoWrites() {
+		return nil, errReadOnly
+	}
+	return s.startDrop(ctx, req.Id, record)
+}
+
+func (s *Service) startDrop(ctx context.Context, id uint64, record *wire.IndexRecord) (*api.Job, error) {
+	started, err := s.submit(ctx, id, "drop the "+describe(record.Index), &wire.IndexSpec{Drop: record.Index}, func(tx *kv.Tx) error {
 		return remove(tx, record.Index)
 	})
 	if err == nil && record.WholeFrom == 0 {
@@ -177,7 +191,7 @@ func (s *Service) ListIndexes(ctx context.Context, _ *api.ListIndexesRequest) (*
 	for _, r := range t.records {
 		shown := &api.Index{Name: r.Index.Name, Prefix: r.Index.Prefix, Fields: r.Index.Fields, Job: r.Job}
 		if resp.Indexes = append(resp.Indexes, shown); t.recovered <= r.Index.Created {
-			shown.WholeFrom = r.WholeFrom
+			shown.WholeFrom = cmp.Or(r.WholeFrom, r.Mirror.GetFrom())
 		}
 	}
 	return resp, err
@@ -196,6 +210,9 @@ func (s *Service) Whole(ctx context.Context, name string, afresh bool) (*wire.In
 	record, err := s.find(ctx, name)
 	if err != nil {
 		return nil, err
+	}
+	if record.Mirror != nil {
+		return record, nil
 	}
 	if record.WholeFrom == 0 {
 		return nil, api.Errorf(api.Code_REFUSED, "the index %q is being filled, and serves no lookup until it is whole: see 'waybill index list'", name)

@@ -104,7 +104,8 @@ func (s *Service) sweepPage(ctx context.Context, rest span.Span) (next []byte, w
 		return rest.End, false
 	}
 	prefix, id, _ := keys.CutIndex(entries[0])
-	own := (&wire.Index{Prefix: prefix, Id: id}).Entries()
+	x := &wire.Index{Prefix: prefix, Id: id}
+	own := x.Entries()
 	switch n := len(entries); {
 	case !own.Contains(entries[n-1]):
 		entries, next = slices.DeleteFunc(entries, func(entry []byte) bool { return !own.Contains(entry) }), own.End
@@ -118,7 +119,9 @@ func (s *Service) sweepPage(ctx context.Context, rest span.Span) (next []byte, w
 	switch record := t.byID(id); {
 	case err != nil:
 	case record == nil:
-		_, err = s.writeAll(limited, entries, (*kv.Tx).Delete)
+		if _, err = s.end(limited, x); err == nil {
+			_, err = s.writeAll(limited, entries, (*kv.Tx).Delete)
+		}
 		swept = len(entries)
 	case record.WholeFrom == 0:
 		next = own.End

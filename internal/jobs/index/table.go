@@ -22,6 +22,7 @@ type table struct {
 	records []*wire.IndexRecord
 	// recovered is when the cluster was last recovered.
 	recovered hlc.Timestamp
+	at        hlc.Timestamp
 }
 
 func (t table) byID(id uint64) *wire.IndexRecord {
@@ -32,7 +33,7 @@ func (t table) byID(id uint64) *wire.IndexRecord {
 }
 
 func (s *Service) readTable(ctx context.Context) (t table, err error) {
-	_, err = s.DB.View(ctx, func(tx *kv.Tx) (err error) {
+	t.at, err = s.DB.View(ctx, func(tx *kv.Tx) (err error) {
 		if t.recovered, err = s.Recovered(tx); err == nil {
 			t.records, err = readAll(tx)
 		}
@@ -61,7 +62,9 @@ func (s *Service) find(ctx context.Context, name string) (*wire.IndexRecord, err
 	for _, record := range t.records {
 		if record.Index.Name == name {
 			if t.recovered > record.Index.Created {
-				record.WholeFrom = 0
+				record.WholeFrom, record.Mirror = 0, nil
+			} else if m := record.Mirror; m != nil {
+				m.EntriesAt = max(m.EntriesAt, t.at) // The stored time may have left the history.
 			}
 			return record, nil
 		}
@@ -79,14 +82,14 @@ func read(tx *kv.Tx, x *wire.Index) (*wire.IndexRecord, error) {
 	return record, err
 }
 
-// putNew stores an index that the job of the same ID is to fill. The transaction must have read.
-func (s *Service) putNew(tx *kv.Tx, x *wire.Index) error {
+// putNew stores an index that the job of the same ID is to fill.
+func (s *Service) putNew(tx *kv.Tx, record *wire.IndexRecord) error {
 	if _, err := s.Recovered(tx); err != nil {
 		return err
 	}
-	x = x.CloneVT()
+	x := record.Index.CloneVT()
 	x.Created = tx.ReadTimestamp()
-	return systable.Put(tx, recordKey(x.Name), &wire.IndexRecord{Version: recordVersion, Index: x, Job: x.Id})
+	return systable.Put(tx, recordKey(x.Name), &wire.IndexRecord{Version: recordVersion, Index: x, Job: x.Id, Source: record.Source, SourceWhole: record.SourceWhole})
 }
 
 func remove(tx *kv.Tx, x *wire.Index) error {

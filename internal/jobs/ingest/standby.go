@@ -26,7 +26,7 @@ func (w *Writer) step() *wire.ImportStep {
 	if w.until != 0 {
 		return &wire.ImportStep{Import: w.id, Step: wire.ImportStep_MIRROR, Timestamp: w.until}
 	}
-	return &wire.ImportStep{Import: w.id, Step: wire.ImportStep_INGEST}
+	return &wire.ImportStep{Import: w.id, Step: wire.ImportStep_INGEST, Indexes: w.entries.listed}
 }
 
 // Tell takes a span through one of a standby's steps.

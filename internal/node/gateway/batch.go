@@ -167,7 +167,7 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 
 // permit checks a call's shape, and its caller's right to make it.
 func (b *batchStream) permit(call *api.Call) error {
-	if given(call.Get != nil, call.Scan != nil, call.Count != nil, call.Txn != nil, call.Status != nil, call.Now != nil, call.Cursor != nil, call.Step != nil) != 1 {
+	if given(call.Get != nil, call.Scan != nil, call.Lookup != nil, call.Count != nil, call.Txn != nil, call.Status != nil, call.Now != nil, call.Cursor != nil, call.Step != nil) != 1 {
 		return api.Errorf(api.Code_INVALID, "a call needs exactly one request that this node knows")
 	}
 	if step := call.Step; call.Txn != nil || call.Status != nil || step != nil && step.Transaction == 0 && !step.ReadOnly {

@@ -54,8 +54,8 @@ func (h *core) checkMarks(listed []uint64, needs func(*command.IndexState) bool)
 func (h *core) checkImportsEntries(step *wire.ImportStep, s span.Span) error {
 	imp := h.state.Import(step.Import)
 	switch {
-	case step.Step == wire.ImportStep_FOLLOW:
-		return api.Errorf(api.Code_REFUSED, "a standby cannot keep an index, and this cluster has %q: drop it first", h.state.Indexes[0].Index.Name)
+	case step.Step == wire.ImportStep_FOLLOW && h.standby == nil:
+		return api.Errorf(api.Code_REFUSED, "a standby has only the indexes of its primary, and this cluster has %q: drop it first", h.state.Indexes[0].Index.Name)
 	case step.Step == wire.ImportStep_BEGIN && step.OnExisting != wire.ImportStep_PURGE && imp.GetPhase() == command.Import_OPEN:
 		return h.checkMarks(step.Indexes, func(x *command.IndexState) bool {
 			rows := s.Intersect(x.Index.Rows())
@@ -96,9 +96,6 @@ func (h *core) checkWhole(entry []byte, at hlc.Timestamp) error {
 
 func (h *importer) indexStep(c *Call, now hlc.Timestamp) verdict {
 	step := c.Request.IndexStep
-	if h.standby != nil {
-		return refuse(errReadOnly)
-	}
 	if v := h.adopt(step.Timestamp); v.stops() {
 		return v
 	}
