@@ -24,11 +24,6 @@ import (
 
 // startServices starts the parts that reach the ranges as clients do, through the node's router.
 func (inc *incarnation) startServices(n *Node) {
-	local := gateway.Local{Peek: inc.peek, Facts: inc.facts, CountGets: inc.meter.CountGets, Sampler: &inc.meter, Idle: inc.meter.Idle}
-	gateway.Register(inc.server, inc.db, inc.admission, local)
-	inc.serveFeeds(n.dir.Store().Root)
-	inc.api = inc.onceServing(gateway.Handler(inc.db, inc.admission, local))
-
 	forJobs := guarded{inc.server, inc.log}
 	jobs := job.New(job.Config{DB: inc.db, Node: wire.NodeOf(inc.identity.Store), Logger: inc.log, Limits: inc.cfg.Limits.Jobs, Note: inc.noteJob})
 	api.RegisterJobsServer(inc.server, jobs)
@@ -36,6 +31,13 @@ func (inc *incarnation) startServices(n *Node) {
 	protocol := ingest.New(inc.db, inc.cfg.Limits.Ingest)
 	protocol.Exhausted, protocol.Has = inc.anyDiskExhausted, inc.members.Has
 	protocol.Throttle = pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).ImportRate })
+	indexes := inc.serveIndexes(forJobs, jobs, protocol.Throttle)
+
+	local := gateway.Local{Peek: inc.peek, Facts: inc.facts, CountGets: inc.meter.CountGets, Sampler: &inc.meter, Idle: inc.meter.Idle}
+	gateway.Register(inc.server, inc.db, inc.admission, local)
+	inc.serveFeeds(n.dir.Store().Root)
+	inc.api = inc.onceServing(gateway.Handler(inc.db, inc.admission, local))
+
 	inTurn := func(next uint64) func(context.Context, func(*kv.Tx) (bool, error)) error {
 		return inc.admin.InTurn(next)
 	}
@@ -111,6 +113,7 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.watchForFences(backups, archives)
 	inc.background(func(ctx context.Context) { imports.RunSchedules(ctx, inc.log) })
 	inc.background((&ingest.Mender{Protocol: protocol, Jobs: jobs, Held: inc.store.HeldStates, Stopped: inc.liveness.BoundAtStart(), Logger: inc.log}).Run)
+	inc.background(indexes.Keep, indexes.SweepReported, indexes.SweepHeld)
 	inc.jobs = jobs
 	inc.background(func(ctx context.Context) { inc.finishRecovery(ctx, protocol) })
 	inc.startConsole(keeper, backups, archives)
