@@ -79,6 +79,11 @@ var hedgeBugs = []bug{
 		storeTests, passesShownWrite,
 	},
 	{
+		"H4", "a follower takes a young write in a busy range for an old one",
+		[]edit{{followersHedge, "if now >= h.latest.at+showAfter {", "if true {"}},
+		storeTests, "TestFollowerHoldsBackOnlyYoungRows",
+	},
+	{
 		"H4", "a follower answers under a holder that has not heard of hedged reads",
 		[]edit{{followersHedge, "case p.LeaseTerm > r.hedges.term && !p.Released:", "case false:"}},
 		storeTests, "TestFollowerAnswersOnlyUnderAHolderThatKeepsTheRules",

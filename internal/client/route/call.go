@@ -323,7 +323,7 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 		own.Silent = silent
 		return r.exchangeLocally(ctx, own, c.route, c.stage(ctx))
 	}
-	s, err := r.link(h.store).await(ctx)
+	s, err := c.connect(ctx, h)
 	if err != nil {
 		return reply{err: err}
 	}
@@ -343,6 +343,17 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 		w.to.store = c.route.Holder
 	}
 	return c.send(ctx, s, w)
+}
+
+// connect does not wait long for a first connection to a holder before the other replicas have been asked, since it may be frozen.
+func (c *call) connect(ctx context.Context, h hop) (*session, error) {
+	l := c.router.link(h.store)
+	if l.up() == nil && c.pass == 0 && !c.relay && h.store == c.route.GetHolder() && len(c.route.Range.Replicas) > 1 {
+		brief, cancel := context.WithTimeout(ctx, soonestOverdue)
+		defer cancel()
+		return l.await(brief)
+	}
+	return l.await(ctx)
 }
 
 // silentFor returns the holder that a hop's store is to replace, if it cannot hear that either, or zero.

@@ -88,6 +88,9 @@ func (r *Router) reachable(store wire.StoreID) bool {
 		return true
 	}
 	l := r.link(store)
+	if r.foundSilent(store) {
+		return false
+	}
 	if l.up() != nil {
 		return true
 	}

@@ -37,6 +37,7 @@ type Router struct {
 	node     *NodeConfig // nil in a client
 	nodeList *nodeList   // nil in a node
 	local    atomic.Pointer[ownNode]
+	silent   atomic.Pointer[func(wire.StoreID) bool]
 
 	table    *table.Table
 	lookups  lookups
@@ -154,6 +155,14 @@ func NewNode(config NodeConfig) *Router {
 	r := newRouter(config.RPC, &config)
 	r.cluster, r.rpc.Cluster = config.Cluster, config.Cluster
 	return r
+}
+
+// HeedSilence has a node's router leave the peers that its store finds silent. Replication shows that sooner than the router's own streams.
+func (r *Router) HeedSilence(silent func(wire.StoreID) bool) { r.silent.Store(&silent) }
+
+func (r *Router) foundSilent(store wire.StoreID) bool {
+	silent := r.silent.Load()
+	return silent != nil && (*silent)(store)
 }
 
 // Node returns what NewNode was given, or nil in a client.

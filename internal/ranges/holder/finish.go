@@ -21,6 +21,8 @@ var partAbandoned = probe.New("part_abandoned")
 const (
 	leastPatience = 500 * time.Millisecond
 	mostPatience  = 10 * time.Second
+	// After firstInquiry, the holder already asks whether the coordinator of a part that is in the way has lost the anchor.
+	firstInquiry = 30 * time.Millisecond
 )
 
 func patienceWith(attempt *wire.Attempt) time.Duration {
@@ -55,7 +57,31 @@ func (h *committer) finishParts(mono time.Duration) (tasks []Task) {
 		}
 		return false
 	})
+	if in := h.nextToInquire(mono); in != nil {
+		due := in.Due
+		tasks = append(tasks, h.askAnchor(in, mono))
+		in.Due, in.Inquired = due, mono
+	}
 	return tasks
+}
+
+// nextToInquire returns the oldest part in the way that is not yet due. It has one asked about at a time, and each
+// ever more rarely, since in a busy range the coordinators are only slow.
+func (h *committer) nextToInquire(mono time.Duration) (oldest *txn.Intent) {
+	asking := h.txns.Intents.Find(func(in *txn.Intent) bool {
+		waits := in.Part != nil && in.Durable && !in.Resolving && in.Commit == 0 && in.Awaited()
+		if waits && (oldest == nil || in.Came < oldest.Came) {
+			oldest = in
+		}
+		return in.Asking
+	})
+	if asking != nil || oldest == nil || mono >= oldest.Came+leastPatience/2 {
+		return nil
+	}
+	if mono < oldest.Came+max(firstInquiry, 2*(oldest.Inquired-oldest.Came)) {
+		return nil
+	}
+	return oldest
 }
 
 // askAnchor has a part's anchor decide its attempt, and resolves it accordingly. One that is spared is

@@ -16,7 +16,8 @@ import (
 // This file has what hedged reads ask of a holder, and the part of a holder's work that a follower does for one.
 
 // PassTime is for how long after its proposal reads may pass a write, of which a follower says nothing meanwhile (H4).
-const PassTime = 5 * time.Millisecond
+// It is longer than most commits take, or the reads of a hot key would always wait for one.
+const PassTime = 25 * time.Millisecond
 
 // A follower leaves a longer scan to the holder. It has fewer rows than a client asks for in the first of many pages.
 const shortScanBytes, shortScanEntries = 64 << 10, 512

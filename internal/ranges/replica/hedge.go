@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
@@ -48,10 +49,28 @@ type hedges struct {
 	term uint64
 	// received is when the log last got an entry, or later.
 	received time.Duration
+	// No write at or below aged is young (L6). It follows the latest mark in a quiet range, and an earlier one in a busy range.
+	aged            hlc.Timestamp
+	latest, earlier mark
 	// hurry says that a question or an answer waits for the next poll.
 	hurry bool
 	// canvass is nil unless reads wait.
 	*canvass
+}
+
+// mark is a floor, and a time by which all writes below it had come.
+type mark struct {
+	floor hlc.Timestamp
+	at    time.Duration
+}
+
+func (h *hedges) age(now time.Duration) {
+	if now >= h.earlier.at+showAfter {
+		h.aged, h.earlier = max(h.aged, h.earlier.floor), h.latest
+	}
+	if now >= h.latest.at+showAfter {
+		h.aged = max(h.aged, h.latest.floor)
+	}
 }
 
 // canvass is the hedged reads that wait in one configuration, and what its other voters have said for them.
@@ -197,7 +216,24 @@ func (r *Replica) receiveTelling(from *wire.Replica, m *wire.RangeMessage) {
 }
 
 // TendHedges must follow Applied. It reports whether the replica should be polled again.
-func (r *Replica) TendHedges() bool { return r.hedges.canvass != nil && r.tendHedges() }
+func (r *Replica) TendHedges() bool {
+	if h := &r.hedges; !r.busy {
+		h.age(h.received)
+		h.latest = mark{r.machine.Progress.Floor, max(h.received, r.opened)}
+	}
+	return r.hedges.canvass != nil && r.tendHedges()
+}
+
+// youth says which writes a holder may still pass, and until when (H4).
+type youth struct {
+	above hlc.Timestamp
+	until time.Duration
+}
+
+func (r *Replica) youth(now time.Duration) youth {
+	r.hedges.age(now)
+	return youth{r.hedges.aged, max(r.hedges.received, r.opened) + showAfter}
+}
 
 func (r *Replica) tendHedges() (committed bool) {
 	if !r.canvassStands() {
@@ -308,35 +344,38 @@ func (r *Replica) carryOn(read *hedgedRead, now time.Duration) (over bool) {
 	case !read.targeted || p.Index < read.target || r.busy || read.reading:
 		return false
 	case p.LeaseTerm > r.hedges.term && !p.Released:
-		read.keep(nil, 0) // That holder may pass its writes for any length of time.
+		read.keep(nil, youth{}) // That holder may pass its writes for any length of time.
 		return true
 	}
 	hedge := holder.NewHedge(&r.env.Env, r.machine, &r.records, read.call.Request)
 	if hedge == nil {
-		read.keep(nil, 0)
+		read.keep(nil, youth{})
 		return true
 	}
-	due := max(r.hedges.received, r.opened) + showAfter
-	if due > now {
-		hedgeAged.Hit()
-	}
+	young := r.youth(now)
 	answer, needsDisk := hedge.Read(true)
 	if needsDisk {
-		r.readOffLoop(read, hedge, r.machine.State, due)
+		r.readOffLoop(read, hedge, r.machine.State, young)
 		return false
 	}
-	read.keep(answer, due)
+	if read.keep(answer, young); read.due > now {
+		hedgeAged.Hit()
+	}
 	return true
 }
 
-// keep holds an answer back until it is due. Without one the read is for the holder, which its router is told at once.
-func (read *hedgedRead) keep(answer *wire.Response, due time.Duration) {
-	if read.answer, read.due = answer, due; answer == nil {
-		read.answer, read.due = &wire.Response{Redirect: true, Hedged: true}, 0
+// keep holds an answer back if it may show a young write. A scan does not say which deletions it has met.
+// Without an answer the read is for the holder, which its router is told at once.
+func (read *hedgedRead) keep(answer *wire.Response, young youth) {
+	switch read.answer = answer; {
+	case answer == nil:
+		read.answer = &wire.Response{Redirect: true, Hedged: true}
+	case read.call.Request.Get == nil || len(answer.Rows) > 0 && answer.Rows[0].Timestamp > young.above:
+		read.due = young.until
 	}
 }
 
-func (r *Replica) readOffLoop(read *hedgedRead, hedge *holder.Hedge, state *command.State, due time.Duration) {
+func (r *Replica) readOffLoop(read *hedgedRead, hedge *holder.Hedge, state *command.State, young youth) {
 	read.reading = true
 	r.env.Host.Go(func(context.Context) {
 		answer, _ := hedge.Read(false)
@@ -344,7 +383,7 @@ func (r *Replica) readOffLoop(read *hedgedRead, hedge *holder.Hedge, state *comm
 			if r.machine.State != state { // Its rows may have been removed meanwhile (R3).
 				answer = nil
 			}
-			read.keep(answer, due)
+			read.keep(answer, young)
 		})
 	})
 }

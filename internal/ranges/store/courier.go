@@ -22,7 +22,9 @@ var (
 const (
 	// A request that is unanswered for longer than a store would hold it was probably lost.
 	courierPatience = holdTime + 500*time.Millisecond
-	courierLook     = 50 * time.Millisecond
+	// A peer is watched once a request has waited for two looks. Without permits, one that misses heartbeats loses its requests after unheardLooks.
+	courierLook  = 10 * time.Millisecond
+	unheardLooks = 5
 	// A parcel starts with room for firstParcelBytes, and takes nothing more once it has parcelBytes.
 	firstParcelBytes = 512
 	parcelBytes      = 32 << 10
@@ -53,7 +55,7 @@ type question struct {
 // AskPeer sends a small Prepare or Resolve to another store, unless that is no live peer of this one. It then
 // calls done as Submit would, or with nil if no answer comes.
 func (s *Store) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire.Response)) (sent bool) {
-	if !s.Heard(to) {
+	if !s.Heard(to) || s.StillSilent(to) {
 		return false
 	}
 	courierCarried.Hit()
@@ -72,6 +74,11 @@ func (s *Store) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire.Resp
 	c.mu.Unlock()
 	s.pack(to, id, req, req.Urgent)
 	return true
+}
+
+// StillSilent is Silent for as long as requests keep the peer watched. So it ends for a store that is a peer no more.
+func (s *Store) StillSilent(store wire.StoreID) bool {
+	return s.Silent(store) && s.env.Permits.Silent(store)
 }
 
 type item interface {
@@ -171,17 +178,24 @@ func (s *Store) takeAnswer(from wire.StoreID, id uint64, data []byte) {
 func (s *Store) giveUpQuestions() {
 	c, now := &s.courier, s.env.Mono()
 	var lost []question
+	var late []wire.StoreID
 	c.mu.Lock()
 	for id, q := range c.asked {
-		if waited := now - q.sent; waited > courierPatience || waited > courierLook && !s.Heard(q.to) || s.closed.Load() {
+		switch waited := now - q.sent; {
+		case waited > courierPatience, waited > unheardLooks*courierLook && !s.Heard(q.to), s.closed.Load(), s.StillSilent(q.to):
 			delete(c.asked, id)
 			lost = append(lost, q)
+		case waited > 2*courierLook && !slices.Contains(late, q.to):
+			late = append(late, q.to)
 		}
 	}
 	if c.looking = len(c.asked) > 0; c.looking {
 		time.AfterFunc(courierLook, s.giveUpQuestions)
 	}
 	c.mu.Unlock()
+	for _, store := range late {
+		s.Watch(store, func(bool) {})
+	}
 	for _, q := range lost {
 		courierLost.Hit()
 		q.done(nil)

@@ -62,7 +62,7 @@ func TestFollowerAnswersWithoutTheHolder(t *testing.T) {
 			before := c.Must(Put("j", "gone")).Timestamp
 			c.Must(remove("j"))
 			written := c.Must(Put("k", "new")).Timestamp
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(2 * holder.PassTime)
 			c.Crash(1)
 			if voters == 5 {
 				c.Crash(5)

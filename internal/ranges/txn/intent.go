@@ -34,6 +34,8 @@ type Intent struct {
 	// Came is the monotonic time at which the part was prepared or, beside hedged reads, the commit proposed. Due is when to ask
 	// a part's anchor about it, if it is in anybody's way.
 	Came, Due time.Duration
+	// Inquired is when the anchor was last asked before that.
+	Inquired time.Duration
 	// Commit is the timestamp at which the part is known to have committed, or zero.
 	Commit hlc.Timestamp
 
