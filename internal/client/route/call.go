@@ -266,6 +266,7 @@ func (c *call) follow(h hop, routes []*wire.Route) {
 	c.strayed = c.strayed || heard == nil && !h.forward
 	if heard != nil && heard.Holder == 0 && !h.forward && h.store == c.route.Holder {
 		c.router.backlog.failover.Store(true)
+		c.router.noteDisowned(h.store)
 	}
 	if heard != nil && !h.forward {
 		c.unheld = heard.Holder == 0
@@ -346,9 +347,10 @@ func (c *call) exchange(ctx context.Context, h hop) reply {
 }
 
 // connect does not wait long for a first connection to a holder before the other replicas have been asked, since it may be frozen.
+// A client does, since a crowd of new ones must not open more connections than they need.
 func (c *call) connect(ctx context.Context, h hop) (*session, error) {
 	l := c.router.link(h.store)
-	if l.up() == nil && c.pass == 0 && !c.relay && h.store == c.route.GetHolder() && len(c.route.Range.Replicas) > 1 {
+	if c.router.node != nil && l.up() == nil && c.pass == 0 && !c.relay && h.store == c.route.GetHolder() && len(c.route.Range.Replicas) > 1 {
 		brief, cancel := context.WithTimeout(ctx, soonestOverdue)
 		defer cancel()
 		return l.await(brief)

@@ -46,8 +46,8 @@ func (r *Router) divert(ctx context.Context, req *wire.Request, holder wire.Stor
 			break
 		}
 		got := r.askFollower(ctx, req, f, stage, into)
-		r.Learn(got.resp.GetRoutes()...)
-		if got.hedged || r.accept(got.resp, r.mono() < began+soonestLate+youngWriteTime) {
+		r.learnFrom(f, got.resp)
+		if got.hedged || r.accept(got.resp, r.mono() < began+soonestLate+followerTime) {
 			return got.resp, true
 		}
 		if got.resp.GetHedged() { // Any other follower would decline too.

@@ -29,8 +29,8 @@ const (
 	// reads that have taken faultFactor times their limit.
 	keptHedges  = mostHedges / 2
 	faultFactor = 4
-	// A hedge is helpful if it comes first, and takes no more than the read's limit and the time for which a follower may hold a young write back.
-	youngWriteTime = 6 * time.Millisecond
+	// A hedge is helpful if it comes first, and takes no more than the read's limit and followerTime.
+	followerTime = 6 * time.Millisecond
 	// The next follower is asked once one has taken so long.
 	followerPatience = 25 * time.Millisecond
 )
@@ -102,26 +102,36 @@ func (r *Router) mayHedge(req *wire.Request) bool { return r.hedger.on.Load() &&
 type follower struct {
 	store   wire.StoreID
 	session *session
+	// route is that by which it was picked.
+	route *wire.Route
+}
+
+// learnFrom takes in what a follower's response, if there is one, says of the lease.
+func (r *Router) learnFrom(f follower, resp *wire.Response) {
+	if r.Learn(resp.GetRoutes()...); resp != nil && !resp.Hedged && !resp.Redirect && resp.Error == nil {
+		r.Learn(&wire.Route{Range: f.route.Range, Holder: f.store, Term: f.route.Term}) // It has answered as the holder.
+	}
 }
 
 // follower picks a replica of a read's range other than some, and one that has stalled only if it must. All routers prefer
 // the same one, where their reads share rounds of questions and the cache.
 func (r *Router) follower(req *wire.Request, but ...wire.StoreID) (picked follower) {
-	d := r.table.Find(routingKey(req), req.Reverse()).GetRange()
+	route := r.table.Find(routingKey(req), req.Reverse())
+	d := route.GetRange()
 	for i := range d.GetReplicas() {
 		switch store := d.Replicas[(d.Id+uint64(i))%uint64(len(d.Replicas))].Store; {
 		case slices.Contains(but, store):
 		case r.isSelf(store):
 			if r.local.Load() != nil && r.node.Hedges() {
-				return follower{store: store}
+				return follower{store, nil, route}
 			}
 		case r.reachable(store):
 			if s := r.link(store).up(); s == nil || !s.takesHedges.Load() || !s.mayTake(req) {
 				continue
 			} else if !s.stalled() {
-				return follower{store, s}
+				return follower{store, s, route}
 			} else if picked.store == 0 {
-				picked = follower{store, s}
+				picked = follower{store, s, route}
 			}
 		}
 	}
@@ -155,7 +165,10 @@ func (s *session) hedge(id uint64, w *waiter, now time.Duration) {
 	if !f.outlasts(s) && !r.hedger.spend(now, kept) {
 		return
 	}
-	done := func(resp *wire.Response) { s.takeHedge(id, resp, r.mono() < now+limit+youngWriteTime) }
+	done := func(resp *wire.Response) {
+		r.learnFrom(f, resp)
+		s.takeHedge(id, resp, r.mono() < now+limit+followerTime)
+	}
 	if f.session == nil {
 		go r.local.Load().Submit(req, done) // It may answer at once.
 	} else if !f.session.sendWithinCredit(req, done) {
@@ -189,7 +202,6 @@ func (s *session) sendWithinCredit(req *wire.Request, done func(*wire.Response))
 // takeHedge ends a read with a follower's response, unless that declines it or the read has ended.
 func (s *session) takeHedge(id uint64, resp *wire.Response, prompt bool) {
 	r := s.link.router
-	r.Learn(resp.Routes...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch w := s.sent.find(id); {

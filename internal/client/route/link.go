@@ -49,6 +49,8 @@ type link struct {
 	scouts      scouts
 	// servesUntil is how long the store is taken to serve the calls that other nodes forward.
 	servesUntil atomic.Int64
+	// disownsUntil is how long it is taken to be losing its leases, after it has said that one of its ranges has no holder.
+	disownsUntil atomic.Int64
 }
 
 // link returns the store's link, which starts to connect if it is new.

@@ -105,7 +105,7 @@ func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request, route *
 			r.recycle(w)
 			return got
 		case <-w.overdue.C:
-			if route == nil || !r.leaseLeft(route, r.node.Self) && !(r.inquiryLimits.speaking.Allow() && r.askAfter(ctx, route, r.node.Self)) {
+			if route == nil || !r.leaseLeft(route, r.node.Self) && !(r.inquiryLimits.well.Allow() && r.askAfter(ctx, route, r.node.Self)) {
 				w.overdue.Reset(sweepTicks * tickEvery)
 				continue
 			}

@@ -19,8 +19,8 @@ import (
 // It is longer than most commits take, or the reads of a hot key would always wait for one.
 const PassTime = 25 * time.Millisecond
 
-// A follower leaves a longer scan to the holder. It has fewer rows than a client asks for in the first of many pages.
-const shortScanBytes, shortScanEntries = 64 << 10, 512
+// A follower leaves a larger answer to the holder. A scan has fewer rows than a client asks for in the first of many pages.
+const shortBytes, shortScanEntries = 64 << 10, 512
 
 var passRefused = probe.New("read_waited_for_write_that_follower_may_show")
 
@@ -100,10 +100,13 @@ func (h *Hedge) Read(brief bool) (response *wire.Response, needsDisk bool) {
 	if req.Get != nil {
 		reader.lookUp(c, h.reading, h.reading.at, nil, false)
 	} else {
-		reader.page(c, h.reading, nil, min(h.core.env.PageBytes, shortScanBytes), min(h.core.env.PageScanned, shortScanEntries))
+		reader.page(c, h.reading, nil, min(h.core.env.PageBytes, shortBytes), min(h.core.env.PageScanned, shortScanEntries))
 	}
 	if response == nil {
 		return nil, true
+	}
+	if req.Get != nil && c.valueBytes > shortBytes {
+		return nil, false // It may be what makes the holder's answer late, and would cross the network twice.
 	}
 	// A further page would be read as of the floor, which is fresh for no other keys.
 	limit := int(req.Scan.GetLimit())
