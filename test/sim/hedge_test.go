@@ -98,6 +98,7 @@ func TestReadsDoNotWaitForAKilledOrPausedHolder(t *testing.T) {
 		require.Less(t, permille(took, 1000), 100*time.Millisecond)
 
 		s.set("hedged_reads", "off")
+		s.set("quick_failover", "off")
 		time.Sleep(5 * time.Second)
 		hedges := probe.Count("read_hedged")
 		require.Greater(t, permille(s.timeReads(ranges, faults), 999), time.Second)

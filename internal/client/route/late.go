@@ -111,6 +111,15 @@ func (s *session) noteAnswers(waiters []*waiter, now time.Duration) {
 // stalled reports whether a read has been late, and the node has sent nothing since before that left.
 func (s *session) stalled() bool { return s.stalledAt.Load() != 0 }
 
+// pingNow asks for a sign of life, unless one is awaited. The caller holds s.mu.
+func (s *session) pingNow(now time.Duration) {
+	if s.lateness.pinged == 0 {
+		s.lateness.pinged = now
+		s.ping.Store(true)
+		s.sendSoon()
+	}
+}
+
 // isMute reports whether the answer to a look's ping is late. The caller holds s.mu.
 func (s *session) isMute(now time.Duration) bool {
 	l := &s.lateness

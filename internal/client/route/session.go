@@ -258,7 +258,7 @@ func (s *session) receive() error {
 			s.link.router.relays.crowded.Store(true)
 		}
 		var weight int
-		waiters, weight = s.claim(answers, waiters[:0], now)
+		waiters, weight = s.claim(answers, waiters[:0], news.Moves, now)
 		if freed := s.free(weight, admission.Credit(news.Credit)); freed {
 			s.flush()
 		}
@@ -275,7 +275,7 @@ func (s *session) receive() error {
 }
 
 // claim appends each answer's waiter, or nil if that was given up. It also returns the credit that they used.
-func (s *session) claim(answers []wire.Answer, waiters []*waiter, now time.Duration) ([]*waiter, int) {
+func (s *session) claim(answers []wire.Answer, waiters []*waiter, moves []*wire.Move, now time.Duration) ([]*waiter, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	weight := 0
@@ -286,6 +286,7 @@ func (s *session) claim(answers []wire.Answer, waiters []*waiter, now time.Durat
 		}
 	}
 	s.noteAnswers(waiters, now)
+	s.noteHandoffs(moves)
 	return waiters, weight
 }
 

@@ -46,8 +46,9 @@ type waiter struct {
 	patience int
 	sentAt   int // the session's tick
 	// left is when it was sent. It is looked at from inquireAt on, and suspected once it has been overdue.
-	left, inquireAt time.Duration
-	suspected       bool
+	// outdatedAt is when its lease was first known to have left, or zero.
+	left, inquireAt, outdatedAt time.Duration
+	suspected                   bool
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
 	// reply is the caller's once it has received from ended.
@@ -104,6 +105,7 @@ func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, s
 	w := r.waiters.Get().(*waiter)
 	w.request.Set(req, timeoutOf(ctx), forward)
 	w.reset(req, w.request.Size(), stage)
+	w.brief = w.brief && !forward // The node that passes it on follows the lease itself.
 	return w
 }
 
@@ -116,7 +118,7 @@ func (w *waiter) reset(req *wire.Request, size int, stage admission.Stage) {
 func (w *waiter) renew(weight, size int, stage admission.Stage) {
 	w.weight, w.stage, w.patience, w.to = weight, stage, patienceFor(size, 0), destination{}
 	w.claimed.Store(false)
-	w.hedging, w.suspected = hedging{}, false
+	w.hedging, w.suspected, w.outdatedAt = hedging{}, false, 0
 	if w.short.Load() {
 		w.short.Store(false)
 	}
