@@ -72,7 +72,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -732,7 +732,8 @@ type Setup struct {
 	Settings  []*Setting  `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
 	Schedules []*Schedule `protobuf:"bytes,2,rep,name=schedules,proto3" json:"schedules,omitempty"`
 	// Only in a link of all keys.
-	Revocations   []*Revocation `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations   []*Revocation      `protobuf:"bytes,3,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Indexes       []*IndexDefinition `protobuf:"bytes,4,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +789,83 @@ func (x *Setup) GetRevocations() []*Revocation {
 	return nil
 }
 
+func (x *Setup) GetIndexes() []*IndexDefinition {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// IndexDefinition is as `waybill index list` shows it. Only a link of all keys has any, and none has their entries.
+type IndexDefinition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Fields []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	// Zero unless the index was whole at the link's end. One that is made anew gets another.
+	Id            uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexDefinition) Reset() {
+	*x = IndexDefinition{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexDefinition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexDefinition) ProtoMessage() {}
+
+func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexDefinition.ProtoReflect.Descriptor instead.
+func (*IndexDefinition) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IndexDefinition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IndexDefinition) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *IndexDefinition) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *IndexDefinition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // Revocation is as `waybill cert revoked` shows it.
 type Revocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +879,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +891,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +904,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -867,7 +945,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +957,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +970,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Setting) GetName() string {
@@ -924,7 +1002,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1014,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1027,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Schedule) GetUrl() string {
@@ -1004,7 +1082,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1094,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1107,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tip) GetChain() uint32 {
@@ -1096,7 +1174,7 @@ type Merged struct {
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1186,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1199,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Merged) GetChain() uint32 {
@@ -1212,7 +1290,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1302,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1315,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Expired) GetJobs() []uint64 {
@@ -1293,7 +1371,7 @@ type Flaw struct {
 
 func (x *Flaw) Reset() {
 	*x = Flaw{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1383,7 @@ func (x *Flaw) String() string {
 func (*Flaw) ProtoMessage() {}
 
 func (x *Flaw) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1396,7 @@ func (x *Flaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flaw.ProtoReflect.Descriptor instead.
 func (*Flaw) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Flaw) GetJob() uint64 {
@@ -1371,7 +1449,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1461,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1474,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pin) GetChain() uint32 {
@@ -1438,7 +1516,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1528,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1541,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Promotion) GetCluster() string {
@@ -1503,7 +1581,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1593,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1606,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -1614,7 +1692,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1704,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1717,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -1729,7 +1807,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1819,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1832,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -1775,7 +1853,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1865,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1878,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -1820,7 +1898,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1910,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1923,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Owner) GetCluster() string {
@@ -1881,7 +1959,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[20]
+	mi := &file_api_chainpb_chain_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1971,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[20]
+	mi := &file_api_chainpb_chain_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1984,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{20}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -2006,7 +2084,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[21]
+	mi := &file_api_chainpb_chain_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2096,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[21]
+	mi := &file_api_chainpb_chain_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2109,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{21}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -2068,7 +2146,7 @@ type Reverted struct {
 
 func (x *Reverted) Reset() {
 	*x = Reverted{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[22]
+	mi := &file_api_chainpb_chain_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2158,7 @@ func (x *Reverted) String() string {
 func (*Reverted) ProtoMessage() {}
 
 func (x *Reverted) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[22]
+	mi := &file_api_chainpb_chain_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2171,7 @@ func (x *Reverted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reverted.ProtoReflect.Descriptor instead.
 func (*Reverted) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{22}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reverted) GetAfter() uint64 {
@@ -2189,11 +2267,17 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\vFingerprint\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x03 \x01(\x06R\x03low\"\xaf\x01\n" +
+	"\x03low\x18\x03 \x01(\x06R\x03low\"\xe9\x01\n" +
 	"\x05Setup\x122\n" +
 	"\bsettings\x18\x01 \x03(\v2\x16.waybill.chain.SettingR\bsettings\x125\n" +
 	"\tschedules\x18\x02 \x03(\v2\x17.waybill.chain.ScheduleR\tschedules\x12;\n" +
-	"\vrevocations\x18\x03 \x03(\v2\x19.waybill.chain.RevocationR\vrevocations\"n\n" +
+	"\vrevocations\x18\x03 \x03(\v2\x19.waybill.chain.RevocationR\vrevocations\x128\n" +
+	"\aindexes\x18\x04 \x03(\v2\x1e.waybill.chain.IndexDefinitionR\aindexes\"e\n" +
+	"\x0fIndexDefinition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\"n\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -2327,66 +2411,68 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_chainpb_chain_proto_goTypes = []any{
-	(Ref_Codec)(0),      // 0: waybill.chain.Ref.Codec
-	(*Span)(nil),        // 1: waybill.chain.Span
-	(*Manifest)(nil),    // 2: waybill.chain.Manifest
-	(*Event)(nil),       // 3: waybill.chain.Event
-	(*RunEnd)(nil),      // 4: waybill.chain.RunEnd
-	(*Fingerprint)(nil), // 5: waybill.chain.Fingerprint
-	(*Setup)(nil),       // 6: waybill.chain.Setup
-	(*Revocation)(nil),  // 7: waybill.chain.Revocation
-	(*Setting)(nil),     // 8: waybill.chain.Setting
-	(*Schedule)(nil),    // 9: waybill.chain.Schedule
-	(*Tip)(nil),         // 10: waybill.chain.Tip
-	(*Merged)(nil),      // 11: waybill.chain.Merged
-	(*Expired)(nil),     // 12: waybill.chain.Expired
-	(*Flaw)(nil),        // 13: waybill.chain.Flaw
-	(*Pin)(nil),         // 14: waybill.chain.Pin
-	(*Promotion)(nil),   // 15: waybill.chain.Promotion
-	(*Outcome)(nil),     // 16: waybill.chain.Outcome
-	(*Ref)(nil),         // 17: waybill.chain.Ref
-	(*Index)(nil),       // 18: waybill.chain.Index
-	(*Head)(nil),        // 19: waybill.chain.Head
-	(*Owner)(nil),       // 20: waybill.chain.Owner
-	(*Plan)(nil),        // 21: waybill.chain.Plan
-	(*Layer)(nil),       // 22: waybill.chain.Layer
-	(*Reverted)(nil),    // 23: waybill.chain.Reverted
+	(Ref_Codec)(0),          // 0: waybill.chain.Ref.Codec
+	(*Span)(nil),            // 1: waybill.chain.Span
+	(*Manifest)(nil),        // 2: waybill.chain.Manifest
+	(*Event)(nil),           // 3: waybill.chain.Event
+	(*RunEnd)(nil),          // 4: waybill.chain.RunEnd
+	(*Fingerprint)(nil),     // 5: waybill.chain.Fingerprint
+	(*Setup)(nil),           // 6: waybill.chain.Setup
+	(*IndexDefinition)(nil), // 7: waybill.chain.IndexDefinition
+	(*Revocation)(nil),      // 8: waybill.chain.Revocation
+	(*Setting)(nil),         // 9: waybill.chain.Setting
+	(*Schedule)(nil),        // 10: waybill.chain.Schedule
+	(*Tip)(nil),             // 11: waybill.chain.Tip
+	(*Merged)(nil),          // 12: waybill.chain.Merged
+	(*Expired)(nil),         // 13: waybill.chain.Expired
+	(*Flaw)(nil),            // 14: waybill.chain.Flaw
+	(*Pin)(nil),             // 15: waybill.chain.Pin
+	(*Promotion)(nil),       // 16: waybill.chain.Promotion
+	(*Outcome)(nil),         // 17: waybill.chain.Outcome
+	(*Ref)(nil),             // 18: waybill.chain.Ref
+	(*Index)(nil),           // 19: waybill.chain.Index
+	(*Head)(nil),            // 20: waybill.chain.Head
+	(*Owner)(nil),           // 21: waybill.chain.Owner
+	(*Plan)(nil),            // 22: waybill.chain.Plan
+	(*Layer)(nil),           // 23: waybill.chain.Layer
+	(*Reverted)(nil),        // 24: waybill.chain.Reverted
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	16, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	17, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
-	10, // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
-	23, // 5: waybill.chain.Manifest.reverted:type_name -> waybill.chain.Reverted
+	17, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	18, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	11, // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
+	24, // 5: waybill.chain.Manifest.reverted:type_name -> waybill.chain.Reverted
 	5,  // 6: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
 	6,  // 7: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
 	4,  // 8: waybill.chain.Manifest.run_ends:type_name -> waybill.chain.RunEnd
 	3,  // 9: waybill.chain.Manifest.events:type_name -> waybill.chain.Event
-	8,  // 10: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
-	9,  // 11: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
-	7,  // 12: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
-	1,  // 13: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
-	1,  // 14: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
-	17, // 15: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
-	1,  // 16: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
-	0,  // 17: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	17, // 18: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 19: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	16, // 20: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	22, // 21: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	22, // 22: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
-	6,  // 23: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
-	5,  // 24: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
-	1,  // 25: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	17, // 26: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 10: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
+	10, // 11: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
+	8,  // 12: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
+	7,  // 13: waybill.chain.Setup.indexes:type_name -> waybill.chain.IndexDefinition
+	1,  // 14: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
+	1,  // 15: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
+	18, // 16: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	1,  // 17: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
+	0,  // 18: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	18, // 19: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 20: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	17, // 21: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	23, // 22: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	23, // 23: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	6,  // 24: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
+	5,  // 25: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
+	1,  // 26: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	18, // 27: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -2395,14 +2481,14 @@ func file_api_chainpb_chain_proto_init() {
 		return
 	}
 	file_api_chainpb_chain_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_chainpb_chain_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_chainpb_chain_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

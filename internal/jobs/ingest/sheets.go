@@ -56,6 +56,9 @@ func (s *SheetWriter) Add(key, value, author []byte) error {
 	if err := s.admit(key, key); err != nil {
 		return err
 	}
+	if err := s.w.entries.add(s.w, key, value); err != nil {
+		return err
+	}
 	s.open.Add(&row)
 	s.block.rows, s.block.size = s.block.rows+1, s.block.size+len(key)+len(value)
 	return nil
@@ -63,6 +66,9 @@ func (s *SheetWriter) Add(key, value, author []byte) error {
 
 // Copy adds a sheet's live rows as they are stored, unless it reports that they must be added one by one.
 func (s *SheetWriter) Copy(from *sheet.Sheet) (copied bool, _ error) {
+	if needed, err := s.w.entries.needed(s.w); needed || err != nil {
+		return false, err
+	}
 	first, last := from.Key(0), from.LastKey()
 	if from.Live.Codec == sheet.Zstd || bytes.Compare(last, s.w.rangeEnd) >= 0 {
 		return false, nil
