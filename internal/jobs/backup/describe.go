@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/index"
 )
 
 // describe adds what a link of format 4 says beside its versions: the cluster's setup and events, and the state's fingerprint where
@@ -66,6 +67,9 @@ func (a *attempt) setup(ctx context.Context) (*chainpb.Setup, error) {
 	if len(chainpb.Set(a.link.Scope).Gaps(keys.Users)) == 0 {
 		for _, r := range policy.Revocations {
 			setup.Revocations = append(setup.Revocations, &chainpb.Revocation{Serial: r.Serial, Name: r.Name, Timestamp: r.Timestamp, Author: r.Author})
+		}
+		if setup.Indexes, err = index.InBackup(ctx, a.DB, a.link.End); err != nil {
+			return nil, err
 		}
 	}
 	for stored, err := range a.DB.Scan(ctx, keys.Table(scheduleTable), kv.ScanOptions{}) {

@@ -14,7 +14,7 @@ import (
 )
 
 func readCommands(a *app) []*cobra.Command {
-	return []*cobra.Command{getCommand(a), scanCommand(a), countCommand(a), historyCommand(a), changesCommand(a), fingerprintCommand(a), nowCommand(a)}
+	return []*cobra.Command{getCommand(a), scanCommand(a), countCommand(a), historyCommand(a), changesCommand(a), fingerprintCommand(a), nowCommand(a), indexCommand(a)}
 }
 
 func getCommand(a *app) *cobra.Command {
@@ -46,13 +46,14 @@ Without --timeout, a scan may take any time as long as each page comes within 30
 		Example: `  waybill scan --prefix shipment/
   waybill scan --prefix shipment/1/ --reverse --limit 5
   waybill scan --prefix shipment/ --csv --fields status,depot
+  waybill scan --index by-depot --equals Oslo --at-least 2027-01-05
   waybill scan --from a --to m --as-of 2027-01-05T09:30:00Z --json`,
 		Args: cobra.NoArgs,
 	}
 	keys, asOf := addSpanFlags(cmd), addTimeFlag(cmd, "as-of", "read as of this time").withStamp(cmd)
 	limit := cmd.Flags().Uint32("limit", 0, "stop after `N` rows (default: no limit)")
 	reverse := cmd.Flags().Bool("reverse", false, "start at the span's end")
-	withCursor, view := addWithCursorFlag(cmd), addViewFlags(cmd)
+	withCursor, view, lookup := addWithCursorFlag(cmd), addViewFlags(cmd), addLookupFlags(cmd)
 	cmd.RunE = a.job(asOf.stamped(func(ctx context.Context, db *waybill.DB, _ []string) (err error) {
 		opts := []waybill.ScanOption{waybill.Limit(int(*limit))}
 		if *reverse {
@@ -62,6 +63,9 @@ Without --timeout, a scan may take any time as long as each page comes within 30
 			opts = append(opts, waybill.KeysOnly())
 		}
 		snapshot, cursor := db.AsOf(asOf.at), waybill.Cursor("")
+		if lookup.given("index") {
+			return a.printView(snapshot.Lookup(ctx, lookup.query(), opts...), view, "")
+		}
 		if *withCursor {
 			if snapshot, cursor, err = snapshot.WithCursor(ctx, keys.span()); err != nil {
 				return err
