@@ -27,7 +27,7 @@ var permitBugs = []bug{
 	{
 		"L11", "search: a holder vouches on support alone",
 		[]edit{{quorums, "		return b.cover()\n", "		return b.support()\n"}},
-		storeTests + " -search-depth 0", oldDiskSearch + "well/ousted",
+		storeTests + " -search-depth 0", oldDiskSearch + "^well/ousted",
 	},
 	{
 		"L12", "a follower revokes while its permit runs",

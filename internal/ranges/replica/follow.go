@@ -206,6 +206,9 @@ func (r *Replica) backAgain() {
 func (r *Replica) released(by *wire.Replica, m *wire.RangeMessage) {
 	r.backing.Released(lease.ID{Holder: by.Store, Term: m.Term})
 	r.backing.Summarised(lease.ID{Holder: m.PriorHolder, Term: m.PriorTerm}, m.Ceiling)
+	if now := r.env.Mono(); r.ousting.term == m.Term+1 && now < r.ousting.next+campaignGap {
+		r.election.due = now // The holder woke between the voter's revocation and this replica's, and the voter waits for this one.
+	}
 }
 
 // release frees the followers of the last term that this replica led, and passes on its high-water mark
