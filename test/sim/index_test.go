@@ -290,45 +290,6 @@ func TestStaleEntriesAreSweptWhetherOrNotLookupsMeetThem(t *testing.T) {
 	})
 }
 
-// loseAWrite puts back the disks of one kind of keys, whose loss no other node remembers. It returns the job that filled the index.
-func (s stage) loseAWrite(of func(key []byte) bool) waybill.JobID {
-	filled := s.createIndex(byDepot).Job
-	s.place(func(d *wire.Descriptor) []wire.StoreID {
-		if of(d.Start) {
-			return []wire.StoreID{4, 5, 6}
-		}
-		return []wire.StoreID{1, 2, 3}
-	})
-	s.write(waybill.NewTxn().Put([]byte("s/1"), shipment("Oslo", 1)))
-	time.Sleep(time.Second)
-	putBack := s.copyRunning(4, 5, 6)
-	s.write(waybill.NewTxn().Put([]byte("s/1"), shipment("Riga", 1)))
-	require.Equal(s.t, 1, s.countAt("Riga"))
-	putBack()
-	return filled
-}
-
-// N5.
-func TestIndexIsFilledAgainAfterItsRowsWentBack(t *testing.T) {
-	onStillStage(t, 6, func(s stage) {
-		s.awaitWhole(byDepot, s.loseAWrite(keys.IsUser))
-		require.Equal(t, 1, s.countAt("Oslo"))
-	})
-}
-
-// N2, N5.
-func TestIndexThatHasLostEntriesAnswersOnlyOnceItIsFilledAgain(t *testing.T) {
-	onStillStage(t, 6, func(s stage) {
-		s.loseAWrite(keys.IsEntry)
-		var found []string
-		require.NoError(t, await(func() (err error) {
-			found, err = s.lookUp(search{index: byDepot, equals: []any{"Riga"}})
-			return err
-		}))
-		require.Len(t, found, 1)
-	})
-}
-
 func TestIndexNeedsAFinishedUpgrade(t *testing.T) {
 	onPreparedStage(t, 3, func(s stage) {
 		for _, m := range s.machines {

@@ -40,9 +40,6 @@ type keeper struct {
 func (s *Service) Keep(ctx context.Context) {
 	k := &keeper{Service: s, losses: map[uint64]hlc.Timestamp{}}
 	for pace.Sleep(ctx, keepEvery) {
-		if s.Serving() != nil {
-			continue
-		}
 		limited, cancel := context.WithTimeout(ctx, keepTimeout)
 		if err := k.look(limited); err != nil && ctx.Err() == nil {
 			s.Logger.Debug("cannot keep the indexes now", "error", err)
@@ -58,7 +55,14 @@ func (k *keeper) look(ctx context.Context) error {
 	states := slices.DeleteFunc(k.Held(), func(state *command.State) bool {
 		return !slices.ContainsFunc(state.Indexes, inUse) && state.LostUntil == k.losses[state.Range.Id]
 	})
-	if len(known)+len(states) == 0 {
+	for _, state := range states {
+		if x := state.Outdated(); x != nil { // The range waits for this, and so may a recovery.
+			if err := k.unmark(ctx, x, x.Rows().Intersect(state.Range.Span())); err != nil {
+				return err
+			}
+		}
+	}
+	if len(known)+len(states) == 0 || k.Serving() != nil {
 		return nil
 	}
 	t, err := k.readTable(ctx)

@@ -382,7 +382,9 @@ type IndexState struct {
 	// In a range of entries: the earliest time of a lookup, or zero while the index is being filled.
 	WholeFrom uint64 `protobuf:"fixed64,3,opt,name=whole_from,json=wholeFrom,proto3" json:"whole_from,omitempty"`
 	// In a range of entries: when lookups ended for good.
-	Ended         uint64 `protobuf:"fixed64,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended uint64 `protobuf:"fixed64,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	// In a range of rows: its disks were put back, so a row may have a value again whose entry is gone.
+	WentBack      bool `protobuf:"varint,5,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *IndexState) GetEnded() uint64 {
 		return x.Ended
 	}
 	return 0
+}
+
+func (x *IndexState) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
 }
 
 // Shared says which keys another cluster has too. It may still run, and give timestamps for them.
@@ -2067,14 +2076,15 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"read_empty\x188 \x03(\x06R\treadEmpty\x12\x18\n" +
 	"\astopped\x18< \x01(\x06R\astopped\x12+\n" +
 	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x125\n" +
-	"\aindexes\x18K \x03(\v2\x1b.waybill.command.IndexStateR\aindexes\"\x84\x01\n" +
+	"\aindexes\x18K \x03(\v2\x1b.waybill.command.IndexStateR\aindexes\"\xa1\x01\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\x05index\x18\x01 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x06R\x06marked\x12\x1d\n" +
 	"\n" +
 	"whole_from\x18\x03 \x01(\x06R\twholeFrom\x12\x14\n" +
-	"\x05ended\x18\x04 \x01(\x06R\x05ended\"Z\n" +
+	"\x05ended\x18\x04 \x01(\x06R\x05ended\x12\x1b\n" +
+	"\twent_back\x18\x05 \x01(\bR\bwentBack\"Z\n" +
 	"\x06Shared\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +

@@ -123,6 +123,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Marked = m.Marked
 	r.WholeFrom = m.WholeFrom
 	r.Ended = m.Ended
+	r.WentBack = m.WentBack
 	if rhs := m.Index; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wire.Index }); ok {
 			r.Index = vtpb.CloneVT()
@@ -1082,6 +1083,16 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WentBack {
+		i--
+		if m.WentBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Ended != 0 {
 		i -= 8
@@ -2974,6 +2985,9 @@ func (m *IndexState) SizeVT() (n int) {
 	if m.Ended != 0 {
 		n += 9
 	}
+	if m.WentBack {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4374,6 +4388,26 @@ func (m *IndexState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ended = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WentBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WentBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8676,6 +8710,26 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ended = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WentBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WentBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
 // Index returns what the range knows of an index, or nil.
@@ -33,6 +34,22 @@ func (s *State) WithoutIndex(id uint64) *State {
 	return next
 }
 
+// WentBack notes that the range's disks were put back. A recovery needs no such note, since it ends every index before any node serves.
+func (s *State) WentBack(until hlc.Timestamp) {
+	s.LostUntil = until
+	for _, x := range s.Indexes {
+		x.WentBack = x.WentBack || x.Marked != 0 && x.Index.Created <= until
+	}
+}
+
+// Outdated returns an index that must end before the range shows its rows again, or nil.
+func (s *State) Outdated() *wire.Index {
+	if i := slices.IndexFunc(s.Indexes, (*IndexState).GetWentBack); i >= 0 {
+		return s.Indexes[i].Index
+	}
+	return nil
+}
+
 func (s *State) clipIndexes() {
 	s.Indexes = slices.DeleteFunc(s.Indexes, func(x *IndexState) bool {
 		return !x.Index.Rows().Overlaps(s.Range.Span()) && !x.Index.Entries().Overlaps(s.Range.Span())
@@ -46,6 +63,7 @@ func (s *State) absorbIndexes(right *State) {
 			s.Indexes = append(s.Indexes, theirs.CloneVT())
 		} else {
 			ours.Marked, ours.WholeFrom, ours.Ended = max(ours.Marked, theirs.Marked), max(ours.WholeFrom, theirs.WholeFrom), cmp.Or(ours.Ended, theirs.Ended)
+			ours.WentBack = ours.WentBack || theirs.WentBack
 		}
 	}
 }

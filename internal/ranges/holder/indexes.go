@@ -18,6 +18,8 @@ import (
 // checkIndexes holds a request against those two rules. It runs under mu.
 func (h *core) checkIndexes(req *wire.Request) error {
 	switch t := cmp.Or(req.Commit.GetTxn(), req.Prepare.GetTxn()); {
+	case h.outdated() != nil && (t != nil || req.Get != nil || req.Scan != nil || req.History != nil || req.Export != nil):
+		return api.Errorf(api.Code_UNAVAILABLE, "the range has lost writes, and serves again once lookups in the index %q have stopped", h.outdated().Name)
 	case keys.IsEntry(req.Key) && t != nil:
 		return h.checkLookups(t.Reads, t.ReadTimestamp)
 	case keys.IsEntry(req.Key) && req.Refresh != nil:
@@ -34,6 +36,14 @@ func (h *core) checkIndexes(req *wire.Request) error {
 		return h.checkImportsEntries(req.ImportStep, req.Span().Intersect(h.bounds))
 	}
 	return nil
+}
+
+// outdated is that of the state, for every read. A lookup that finds nothing never comes here, so the rows must wait for it to be refused (N5).
+func (h *core) outdated() *wire.Index {
+	if len(h.eras) == 0 { // A loss makes one.
+		return nil
+	}
+	return h.state.Outdated()
 }
 
 // checkMarks fails if the range has a mark that a request needs and does not list.

@@ -19,7 +19,7 @@ func (h *core) recordLoss() (unrecorded bool) {
 	// A frozen range's state is on its way to its neighbour, which has the same stores.
 	if h.pause == nil && !h.frozen {
 		state := h.state.CloneVT()
-		state.LostUntil = until
+		state.WentBack(until)
 		h.change(&command.Command{State: state})
 	}
 	return true

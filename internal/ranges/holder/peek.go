@@ -34,6 +34,9 @@ func (h *Holder) Peek(p *Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok
 	p.request.Key, p.call = key, Call{Request: &p.request, Began: p.mono}
 	c.mu.Lock()
 	r, stop := reading{}, waitFor(c.admit(&p.request, p.now, p.mono))
+	if c.outdated() != nil {
+		stop = waitFor(again)
+	}
 	if !stop.stops() {
 		r, stop = c.pick(&p.call, p.now, 0, 0)
 	}
