@@ -135,7 +135,12 @@ func (db *DB) administer(ctx context.Context, call func(api.AdminClient) error) 
 // command is administer for a call that needs ranges. A node that answers may be cut off from those, so each has only
 // so long, which doubles from try to try.
 func (db *DB) command(ctx context.Context, call func(context.Context, api.AdminClient) error) error {
-	patience := 5 * time.Second
+	return db.longCommand(ctx, 0, call)
+}
+
+// longCommand is command for a call whose work may take some time more.
+func (db *DB) longCommand(ctx context.Context, work time.Duration, call func(context.Context, api.AdminClient) error) error {
+	patience := 5*time.Second + work
 	return db.administer(ctx, func(admin api.AdminClient) error {
 		limited, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -91,7 +92,9 @@ func publicRange(r *api.Range) Range {
 // Split starts a range at each key, and returns once all serve. Only [DB.Merge] removes such a bound.
 // After a failure some of the splits may stand, and the call can be repeated.
 func (db *DB) Split(ctx context.Context, keys ...[]byte) error {
-	return db.command(ctx, func(ctx context.Context, admin api.AdminClient) error {
+	// The node deals the new ranges out for a third of the time that it is given, and a second try finds them made.
+	const perKey, most = 20 * time.Millisecond, 2 * time.Minute
+	return db.longCommand(ctx, min(time.Duration(len(keys))*perKey, most), func(ctx context.Context, admin api.AdminClient) error {
 		_, err := admin.SplitRanges(ctx, &api.SplitRangesRequest{Keys: keys})
 		return err
 	})
