@@ -18,8 +18,9 @@ import (
 var probeScattered = probe.New("split_scattered_range")
 
 const (
-	// splitsAtOnce is for a small cluster. A large one takes one for each store.
-	splitsAtOnce = 128
+	// splitsAtOnce is for a small cluster. A split waits for several commits, so a larger one takes splitsPerStore, up to
+	// manySplits. Every node hears of every split, so a very large one takes just one for each store.
+	splitsAtOnce, splitsPerStore, manySplits = 128, 16, 512
 	// seedsPerStore is how many ranges are scattered for each store, at most. Neighbours are often busy
 	// together, so more is better, but each must be about to yield leastOffspring more for its move to pay.
 	seedsPerStore  = 12
@@ -87,7 +88,7 @@ func placeFirstRanges(ctx context.Context, router Router, places Places, sorted 
 func bisect(ctx context.Context, router Router, groups [][][]byte, pinned bool, stores int) error {
 	for level := 0; len(groups) > 0; level++ {
 		g, ctx := errgroup.WithContext(ctx)
-		g.SetLimit(max(splitsAtOnce, stores))
+		g.SetLimit(max(splitsAtOnce, min(splitsPerStore*stores, manySplits), stores))
 		var halves [][][]byte
 		// Neighbours share their stores, so in key order a few stores would do all the work at a time. But a large
 		// cluster keeps each first range's offspring together: every node hears of every split, and pays by the page of routes.
