@@ -27,6 +27,7 @@ var probeMoved = probe.New("job_task_moved_to_another_node")
 // Nodes is the part of a router that reaches other nodes.
 type Nodes interface {
 	Stores() []wire.StoreID
+	Slow(wire.StoreID) bool
 	Conn(context.Context, wire.StoreID) (grpc.ClientConnInterface, error)
 }
 
@@ -74,6 +75,11 @@ func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
 	}
+	if r.slow = slices.DeleteFunc(slices.Clone(r.stores), func(s wire.StoreID) bool { return !nodes.Slow(s) }); len(r.slow) == len(r.stores) {
+		r.slow = nil
+	}
+	r.shares = newShares()
+	defer r.shares.log(ctx)
 	// Jobs with few tasks must not all pick the same nodes.
 	rand.Shuffle(len(r.stores), func(i, j int) { r.stores[i], r.stores[j] = r.stores[j], r.stores[i] })
 	for _, task := range tasks {
@@ -141,6 +147,9 @@ type run struct {
 	patience time.Duration
 	attempts int
 	share    bool
+	// The slow stores would still be at their first tasks when the others had done all the rest.
+	slow   []wire.StoreID
+	shares *shares
 
 	mu       sync.Mutex
 	queues   map[wire.StoreID][]Task // by Near
@@ -151,6 +160,7 @@ type run struct {
 }
 
 // take returns a store's next task: one near it, or else one that is near nobody, or else one that is shared.
+// A slow store takes only the first kind, and not even that if others may.
 func (r *run) take(store wire.StoreID) (Task, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -158,7 +168,13 @@ func (r *run) take(store wire.StoreID) (Task, bool) {
 	if r.share {
 		busiest = slices.MaxFunc(r.stores, func(a, b wire.StoreID) int { return len(r.queues[a]) - len(r.queues[b]) })
 	}
-	for _, near := range []wire.StoreID{store, 0, busiest} {
+	choices := []wire.StoreID{store, 0, busiest}
+	if slices.Contains(r.slow, store) {
+		if choices = choices[:1]; r.share {
+			return Task{}, false
+		}
+	}
+	for _, near := range choices {
 		if queue := r.queues[near]; len(queue) > 0 {
 			r.queues[near] = queue[1:]
 			return queue[0], true
@@ -172,11 +188,13 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 	watcher, began := retry.WatcherOf(ctx), time.Now()
 	for failures := 1; ; failures++ {
 		store, earlier := r.choose(near, began.Add(-shunFor))
+		tried := time.Now()
 		conn, err := r.nodes.Conn(ctx, store)
 		if err == nil {
 			err = task.Do(retry.WithPatience(ctx, 0), conn) // The patience is spent here, where another node can be tried.
 		}
 		if err == nil {
+			r.shares.add(store, tried)
 			watcher.Moved()
 			if failures > 1 {
 				watcher.Recovered()

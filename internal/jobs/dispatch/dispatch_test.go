@@ -26,6 +26,8 @@ type conn struct {
 
 func (threeNodes) Stores() []wire.StoreID { return []wire.StoreID{1, 2, 3} }
 
+func (threeNodes) Slow(wire.StoreID) bool { return false }
+
 func (threeNodes) Conn(_ context.Context, store wire.StoreID) (grpc.ClientConnInterface, error) {
 	return conn{store: store}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/retry"
+	"github.com/tallowmere/waybill/internal/jobs/dispatch"
 )
 
 // quitAfter is how long a [Quitter] goes on with a job that has taken effect and keeps failing.
@@ -40,7 +41,7 @@ func (h *Handle) heed(c *wire.JobRoster_Claim) {
 func (t execution) drive(ctx context.Context) {
 	defer t.disown()
 	t.log.Info("job running")
-	ctx = retry.Watch(ctx, t.tracker)
+	ctx = dispatch.WithLog(retry.Watch(ctx, t.tracker), t.log)
 	var firstFailure time.Time
 	for ctx.Err() == nil {
 		step := t.run
