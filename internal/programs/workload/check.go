@@ -42,6 +42,7 @@ func (r *run) check(ctx context.Context) error {
 }
 
 func (r *run) checkPresent(ctx context.Context) error {
+	defer r.phases.begin("scan")()
 	started := time.Now()
 	rows, err := r.ledger.Audit(ctx)
 	if err != nil {
@@ -66,6 +67,7 @@ func (r *run) checkMoment(ctx context.Context, m moment, prefix string) error {
 func (r *run) checkRestore(ctx context.Context, m moment, prefix string, span *waybill.Span) error {
 	started := time.Now()
 	restored, err := team.Once(ctx, r.team, func() (waybill.Restored, error) {
+		defer r.phases.begin("restore")()
 		return driver.PatientlyGet(ctx, func(ctx context.Context) (waybill.Restored, error) {
 			return r.db.Restore(ctx, r.chain.url, waybill.RestoreOptions{AsOf: m.At, Span: span, IntoPrefix: []byte(prefix)})
 		})

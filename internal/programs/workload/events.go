@@ -74,7 +74,9 @@ func (r *run) events(ctx context.Context, traffic *ledger.Traffic) error {
 
 func (r *run) abortImport(ctx context.Context) error {
 	started := time.Now()
+	end := r.phases.begin("import until held")
 	held, err := r.runImport(ctx, StepAbort, waybill.ImportOptions{Hold: true, OnExisting: waybill.ReplaceExisting})
+	end()
 	if err != nil {
 		return fmt.Errorf("run the import that is to abort: %w", err)
 	}
@@ -96,6 +98,7 @@ func (r *run) backUpAndAbort(ctx context.Context, job waybill.JobID) ([]moment, 
 	abortCtx, cancel := outlast(ctx, 5*time.Second)
 	defer cancel()
 	started := time.Now()
+	defer r.phases.begin("abort")()
 	if err := driver.Patiently(abortCtx, func() error { return r.db.AbortImport(abortCtx, job) }); err != nil {
 		return nil, fmt.Errorf("abort import %v: %w", job, err)
 	}
@@ -118,6 +121,7 @@ func outlast(parent context.Context, by time.Duration) (context.Context, context
 }
 
 func (r *run) commitImport(ctx context.Context) error {
+	defer r.phases.begin("import that commits")()
 	r.unsure = true
 	_, skipped := r.ledger.CommittedImport()
 	done, err := r.runImport(ctx, StepCommit, waybill.ImportOptions{OnExisting: waybill.SkipExisting})
@@ -137,6 +141,7 @@ func (r *run) commitImport(ctx context.Context) error {
 }
 
 func (r *run) purge(ctx context.Context) error {
+	defer r.phases.begin("purge")()
 	r.unsure = true
 	purged, err := r.ledger.Purge(ctx)
 	if err != nil {

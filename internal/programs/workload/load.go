@@ -20,6 +20,7 @@ func (r *run) load(ctx context.Context) error {
 	r.Logf("seed %d: loading %d shipments into %d ranges under %s", r.report.Seed, r.Shipments, r.Ranges, r.report.Prefix)
 	started := time.Now()
 	nodes, err := team.Once(ctx, r.team, func() (int, error) {
+		defer r.phases.begin("split")()
 		if err := driver.Split(ctx, r.db, r.ledger.SplitKeys()); err != nil {
 			return 0, err
 		}
@@ -31,6 +32,7 @@ func (r *run) load(ctx context.Context) error {
 	}
 	r.report.SplitSeconds, started = rounded(time.Since(started).Seconds()), time.Now()
 	r.Logf("made the ranges in %.1f s", r.report.SplitSeconds)
+	defer r.phases.begin("load")()
 	if r.LoadByImport {
 		err = r.importStretches(ctx, max(min(nodes*3/2, maxLoadImports)/r.team.Size, 1))
 	} else {

@@ -44,6 +44,8 @@ type Report struct {
 	LoadSeconds   float64  `json:"load_s,omitempty"`
 	AbortedImport *Import  `json:"aborted_import,omitempty"`
 	Links         []Backup `json:"links,omitempty"`
+	// Phases has the steps of the run in the order in which they began. Those during the traffic overlap it.
+	Phases []Phase `json:"phases,omitempty"`
 
 	RestoresChecked int       `json:"restores_checked"`
 	Restores        []Restore `json:"restores,omitempty"`
@@ -79,6 +81,8 @@ type Figures struct {
 	NodeCPUSeconds   float64  `json:"node_cpu_s"`
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
 	BlobCPUSeconds   *float64 `json:"blob_cpu_s,omitempty"`
+	// ByClient says how much room each client process had.
+	ByClient []Room `json:"by_client,omitempty"`
 }
 
 // BySecond has a figure for each second, about the requests that fell due in it. The percentiles are
@@ -245,6 +249,9 @@ func (f *Figures) describe(line func(label, format string, args ...any)) {
 		blob = fmt.Sprintf(", blob server %.1f s", *f.BlobCPUSeconds)
 	}
 	line("CPU", "nodes %.1f s, clients %.1f s%s", f.NodeCPUSeconds, f.ClientCPUSeconds, blob)
+	if warning := shortOfRoom(f.ByClient); warning != "" {
+		line("", "%s", warning)
+	}
 }
 
 func (s Service) String() string {

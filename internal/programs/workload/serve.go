@@ -127,8 +127,11 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	var started time.Time
 	var moves moveCounts
 	var probes *Probes
+	var room Room
 	result, err := r.send(ctx, r.ledger.Start, rate, func(traffic *ledger.Traffic) error {
 		started, moves = time.Now(), r.moves.since(moveCounts{})
+		defer r.phases.begin("traffic")()
+		defer background(ctx, func(ctx context.Context) { room = watchRoom(ctx) })()
 		if r.Probes > 0 && r.team.Index == 0 {
 			bounds := r.ledger.SplitKeys()
 			defer background(ctx, func(ctx context.Context) { probes = probe(ctx, r.db, bounds[:len(bounds)-1], r.Probes) })()
@@ -149,7 +152,7 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	if err != nil {
 		if result.Duration > 0 {
 			r.report.measured(rate, started, result, cpuSeconds{})
-			r.report.Probes = probes
+			r.report.Probes, r.report.ByClient = probes, []Room{room}
 			ended(*r.report.Figures)
 		}
 		return 0, err
@@ -158,6 +161,9 @@ func (r *run) measure(ctx context.Context, rate float64) (verdict ledger.Verdict
 	r.report.LeaseMoves, r.report.LeaseMovesFailed, r.report.LeaseMovesRefused = moves.done, moves.failed, moves.refused
 	r.report.measured(rate, started, result, cpu)
 	r.report.Probes = probes
+	if err == nil {
+		r.report.ByClient, err = team.Gather(ctx, r.team, room)
+	}
 	ended(*r.report.Figures)
 	r.Logf("%.0f requests/s on %.1f cores of nodes, %.0f lease moves/s: %v", r.report.RequestsPerSecond,
 		cpu.nodes/r.report.Seconds, r.report.LeaseMovesPerSecond, r.report.Service)

@@ -40,6 +40,7 @@ type run struct {
 	chain    *chain
 	cpu      *cpuMeter
 	report   Report
+	phases   phases
 	// finishNotes ends the clients' swapping of notes on their requests.
 	finishNotes func() error
 	// unsure says that a purge or an import may have taken effect that the record lacks.
@@ -95,6 +96,7 @@ func (r *run) conclude(err error) Report {
 	if r.chain != nil {
 		report.Backups, report.Links = len(r.chain.links), r.chain.taken
 	}
+	report.Phases = r.phases.list(report.Links)
 	if err != nil {
 		report.BrokenOff = err.Error()
 	}
