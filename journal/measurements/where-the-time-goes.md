@@ -65,3 +65,8 @@ The transactions' tail is that of the hottest keys, whose locks visit the client
 | 3.5 M requests/s, for 10 s | 3.4 M were answered, with a p99 of 2 s. The clients' machines were full, and the servers' two thirds |
 | 260 M shipments, with 4.6 GiB of memory a node | **The load failed on a full disk,** with the others 40% full. The split had dealt nodes 2,900 to 12,500 replicas each (bug 2501) |
 | `hedged_reads` off and on, in turns of 12 s | A quarter of all gets wait for a write while it is on, which adds 0.5 to 1 ms to the median. About 120 hedges a second were answered |
+
+## The second run's question
+
+**Do the fixes that the first table led to bring the jobs near their limits, and does the full rate hold on data that is three times the memory?** The first run never reached that data.
+It takes the same machines, since the first table is its baseline.
