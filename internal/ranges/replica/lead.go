@@ -58,6 +58,8 @@ type leadership struct {
 	last uint64
 	// idlePolls counts the ticks since that last changed which have found the group unsteady beside an absent follower.
 	idlePolls int
+	// excused is the time that its loop has lost.
+	excused time.Duration
 	// repeated is when a claim or a probe last was.
 	repeated time.Duration
 	// ordered says that the last holder ordered the term, and served that it has had a holder.

@@ -45,6 +45,9 @@ func (r *Replica) stretched(usual time.Duration) time.Duration {
 	return min(usual<<min(max(termsWithoutLease-usualTerms, 0), mostDoublings), longest)
 }
 
+// mostExcused is the most lost time by which a leader's start is put off. Like the time for that, it grows if all replicas are late.
+const mostExcused = startTime
+
 // Excuse puts the replica's timers off by the time that its loop has lost.
 func (r *Replica) Excuse(lost time.Duration) {
 	putOff := func(timers ...*time.Duration) {
@@ -56,6 +59,10 @@ func (r *Replica) Excuse(lost time.Duration) {
 	}
 	putOff(&r.election.due, &r.election.releases.due, &r.election.releasedBy, &r.election.auditDue)
 	if lead := r.lead; lead != nil {
-		putOff(&lead.deadline, &lead.claims.due, &lead.probes.due, &lead.stall.gained)
+		putOff(&lead.claims.due, &lead.probes.due, &lead.stall.gained)
+		// A leader that has yet to serve may be the only late one, and keeps the others from electing (L10).
+		if lead.excused += lost; lead.served || lead.excused < r.stretched(mostExcused) {
+			putOff(&lead.deadline)
+		}
 	}
 }
