@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Programs that use the client must not have to build the storage engine or Raft.
+// Programs that use the client must not have to build the storage engine, Raft or a Kafka client.
 func TestClientImportsNeitherPebbleNorRaft(t *testing.T) {
 	const module = "github.com/tallowmere/waybill"
 	seen := map[string]bool{}
@@ -17,6 +17,7 @@ func TestClientImportsNeitherPebbleNorRaft(t *testing.T) {
 	visit = func(path, chain string) {
 		require.NotContains(t, path, "cockroachdb", chain)
 		require.NotContains(t, path, "go.etcd.io/raft", chain)
+		require.NotContains(t, path, "franz-go", chain)
 		dir, own := strings.CutPrefix(path, module)
 		if !own || seen[path] {
 			return

@@ -93,7 +93,7 @@ func Read(ctx context.Context, db *kv.DB, o Options) iter.Seq2[Batch, error] {
 
 type eachPageKey struct{}
 
-// WithCursorAfterEachPage is for tests, whose periods are too short to have cursors within them.
+// WithCursorAfterEachPage is for consumers that deliver in small batches, and for tests whose periods are short.
 func WithCursorAfterEachPage(ctx context.Context) context.Context {
 	return context.WithValue(ctx, eachPageKey{}, true)
 }

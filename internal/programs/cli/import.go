@@ -42,7 +42,7 @@ func importCommands(a *app) []*cobra.Command {
 			return a.print(apijson.Object{}, "import %s aborted, and its rows cleared", id)
 		})),
 	})
-	return []*cobra.Command{group, purgeCommand(a), exportCommand(a)}
+	return []*cobra.Command{group, purgeCommand(a), exportCommand(a), sinkCommand(a)}
 }
 
 func importRunCommand(a *app) *cobra.Command {

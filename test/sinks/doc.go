@@ -1,0 +1,2 @@
+// Package sinks tests `sink run` on simulated time, with kfake in the place of Kafka.
+package sinks
