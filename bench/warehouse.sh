@@ -13,7 +13,8 @@ duckdb -c "CREATE VIEW shipments AS SELECT i AS id, 'customer-' || hash(i) % 500
   COPY shipments TO 'rows.parquet'; COPY shipments TO 'rows.csv'"
 
 waybill dev --nodes 3 --dir cluster --port "$port" --node-cache 256MiB >dev.log 2>&1 &
-trap 'kill $!; wait; rm -rf "$work"' EXIT
+dev=$!
+trap 'kill $dev; wait; rm -rf "$work"' EXIT
 until [[ -f cluster/cluster.json ]]; do sleep 0.2; done
 server=$(grep -o 'endpoint=[^"]*' cluster/cluster.json)
 mapfile -t nodes < <(duckdb -list -noheader -c "SELECT unnest(nodes).pid FROM 'cluster/cluster.json'")
