@@ -112,7 +112,8 @@ func (r *Relay) Run(ctx context.Context, watch func(Status), every time.Duration
 			return err
 		}
 		r.failed(err)
-		if r.failures++; !Backoff.Wait(ctx, r.failures) {
+		r.failures++
+		if !Backoff.Wait(ctx, r.failures) {
 			return cmp.Or(ctx.Err(), err)
 		}
 	}

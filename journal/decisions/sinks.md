@@ -1,0 +1,21 @@
+# Sinks
+
+**Problem.** Whoever wanted changes in Kafka or at a webhook had to write a consumer that stores its cursor, retries and reports its lag.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where does a sink run? | As a job in the nodes; as a command on the public client | A command. Receivers' secrets and outages stay out of the cluster, and the feed already writes nothing there |
+| Where is Kafka's cursor? | In a consumer group's offset metadata; in a compacted topic | A topic. Metadata may have 4,096 bytes, which a cursor among 120 nodes can exceed, and offsets expire |
+| How does a start know that it has read that topic to its end? | Compare with the end offset; commit a mark, and read up to it | A mark. The last offsets may be aborted records or markers, which a reader never sees |
+| Who stops when two copies run? | Whoever Kafka fences; whoever finds a later claim in the topic | The latter. Kafka also fences a producer whose transaction has timed out, and an outage must not end the only copy. The old copy fences the new one once more on its way out, which costs that a restart of its producer |
+| What follows a failed commit? | Sort the errors into those that abort and those that retry; always start a new producer, and read the position | Start anew. That is the path after a crash too, so there is one path |
+| How large is a delivery? | From one of the feed's usual cursors to the next, which is up to 100,000 versions; a cursor after each page | Each page. No transaction then stays open while the cluster is away, and a webhook's body stays small |
+| Where is a webhook's cursor? | In the cluster; at the receiver; in a file | A file. The first needs a right to write, and the second a protocol that no receiver has |
+| Does the default name include the cluster? | | No. After a takeover the sink would find no position, and start at the present in silence. As it is, its cursor is refused |
+
+The first position is stored before any version is sent. Otherwise a webhook could get a row of one initial scan, and a second scan at a later time would never tell it that the row had gone.
+
+**A wrong guess:** that a message's `resolved` time speaks for itself. The test with two parts and one webhook saw a version come after a later resolved time, which
+the other part had sent. Messages now name their sink.
+
+**Not tried:** a real broker, since none is packaged for the test machines; more than one message at a time to a webhook, whose rate is thus one body for each round trip.
