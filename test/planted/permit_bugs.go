@@ -65,6 +65,11 @@ var permitBugs = []bug{
 		storeTests, "TestLeaseFromBeforePermitsIsOustedSafely/early",
 	},
 	{
+		"L14", "a follower that backs a lease anew still reports what it had permitted before",
+		[]edit{{backings, "if b.revoked[i].Lease == leader {", "if false {"}},
+		"./internal/ranges/lease", "TestReportOnARevokedLeaseIsThatOfItsPermits",
+	},
+	{
 		"P10", "one follower's word ends a lease",
 		[]edit{{ousts, "case !r.env.Permits.Silent(against.Holder):", "case false:"}},
 		storeTests, "TestHolderThatOneFollowerHearsKeepsItsLease",

@@ -85,6 +85,11 @@ func (b *Backing) Back(leader ID) uint64 {
 		return 0
 	}
 	b.current = promise{leader, epoch}
+	for i := range b.revoked {
+		if b.revoked[i].Lease == leader {
+			b.revoked[i] = Report{}
+		}
+	}
 	i := slices.IndexFunc(b.first, func(p promise) bool { return p.Holder == leader.Holder })
 	if i < 0 {
 		b.first = append(b.first, b.current)
@@ -109,7 +114,8 @@ func (b *Backing) Revocable(id ID) bool {
 	return ok && bound == id && b.permitted.Lease == id
 }
 
-// Revoke ends a revocable backing for good, if revoke does so for its epoch and says up to when permits were given.
+// Revoke ends a revocable backing, if revoke does so for its epoch and says up to when permits were given. The lease can be backed
+// anew, since no election may follow, and its holder may never hear of this.
 func (b *Backing) Revoke(revoke func(epoch, term uint64) (ceiling hlc.Timestamp, ok bool)) (ok bool) {
 	p := b.current
 	if !b.Revocable(p.ID) {
@@ -117,7 +123,7 @@ func (b *Backing) Revoke(revoke func(epoch, term uint64) (ceiling hlc.Timestamp,
 	}
 	ceiling, ok := revoke(p.epoch, p.Term)
 	if ok {
-		b.over = p.Term
+		b.current = promise{}
 		b.revoked = [...]Report{{Lease: p.ID, Ceiling: max(ceiling, b.permitted.Ceiling)}, b.revoked[0]}
 	}
 	return ok
@@ -125,7 +131,7 @@ func (b *Backing) Revoke(revoke func(epoch, term uint64) (ceiling hlc.Timestamp,
 
 // Revoked reports whether the replica has lately revoked a lease.
 func (b *Backing) Revoked(id ID) bool {
-	return slices.ContainsFunc(b.revoked[:], func(r Report) bool { return r.Lease == id })
+	return id.Term != 0 && slices.ContainsFunc(b.revoked[:], func(r Report) bool { return r.Lease == id })
 }
 
 // Released notes that a store has stopped serving for good in a term and all before it (L10).

@@ -118,6 +118,27 @@ func TestReportCoversTheLastCeilingOfTheLease(t *testing.T) {
 	require.Equal(t, Report{Lease: lease, Ceiling: 25, Exact: true}, b.Report(lease))
 }
 
+// L12, L14.
+func TestReportOnARevokedLeaseIsThatOfItsPermits(t *testing.T) {
+	p, lease := newPeers(), ID{1, 5}
+	b := NewBacking(p.find)
+	*p[1] = fakePeer{epoch: 2, current: 100}
+	upTo := func(ceiling hlc.Timestamp) func(_, _ uint64) (hlc.Timestamp, bool) {
+		return func(_, _ uint64) (hlc.Timestamp, bool) { return ceiling, true }
+	}
+	b.Back(lease)
+	require.False(t, b.Revoke(upTo(20)), "it has not said that it needs permits")
+	b.Permits(lease, 30)
+	require.True(t, b.Revoke(upTo(20)))
+	require.False(t, bound(&b))
+	require.Equal(t, hlc.Timestamp(30), b.Report(lease).Ceiling)
+
+	b.Back(lease)
+	require.Equal(t, hlc.Timestamp(100), b.Report(lease).Ceiling)
+	require.True(t, b.Revoke(upTo(40)))
+	require.Equal(t, hlc.Timestamp(40), b.Report(lease).Ceiling)
+}
+
 // L3, L4.
 func TestCoverIsWhatAMajorityGrantedInTheEpochsThatBackIt(t *testing.T) {
 	p := newPeers()

@@ -308,3 +308,22 @@ func TestUpkeepOfAnIdleStoreGetsItsPermits(t *testing.T) {
 		require.NotEmpty(t, c.Store(1).Idle(c.T.Context(), keys.Users, since, since+1))
 	})
 }
+
+// The holder never hears of the revocation, since the epoch that it was listed in ends.
+func TestFollowerBacksALeaseAgainThatOutlivedItsRevocation(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		term := c.Route("k").Term
+		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isRaft(m, raftpb.MsgPreVoteResp) })
+		c.Cut(1, true)
+		time.Sleep(time.Millisecond)
+		requireSentAway(c, 2, against(1, Get("k", 0)))
+		require.Zero(t, c.Store(3).Lookup(Key("k"), false).Holder)
+		c.Sever(1, 3, true)
+		c.Cut(1, false)
+		time.Sleep(3 * time.Second)
+		c.Sever(1, 3, false)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, term, c.Route("k").Term)
+		require.Len(t, c.Route("k").Current, 3)
+	})
+}
