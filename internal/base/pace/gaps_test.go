@@ -44,3 +44,8 @@ func TestCallersThatWaitForAnswersSoonLoseNothing(t *testing.T) {
 	require.Less(t, shareInGaps(func() (time.Duration, int) { calls++; return 1700 * time.Microsecond, calls }), 0.001)
 	require.Less(t, shareInGaps(func() (time.Duration, int) { return 300 * time.Microsecond, 4 }), 0.002, "with slow answers")
 }
+
+func TestCallersShowInTheirNumberThoughSomeAreOftenBetweenCalls(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	require.Less(t, shareInGaps(func() (time.Duration, int) { return 300 * time.Microsecond, 16 - max(random.IntN(10)-5, 0) }), 0.005)
+}

@@ -15,9 +15,8 @@ const (
 
 // Pacer tells the one goroutine that sends a queue when to send it.
 //
-// A packet costs as much as dozens of reads, so batches must grow with the load. After a crowd, the next
-// batch is held until it is as large, which takes no time if the same callers come straight back, but
-// for no longer than the pacer's limit after the last. A lone caller never makes a crowd, so never waits.
+// A packet costs as much as dozens of reads, so batches must grow with the load. The sender may hold a batch until it is as
+// large as the last, or leave a gap of a fixed length. Neither helps callers that wait for each answer: see [Gaps].
 type Pacer struct {
 	queued chan struct{} // the queue is not empty
 	ripe   chan struct{} // it should be held no longer
@@ -45,11 +44,8 @@ func (p *Pacer) Added(length int) {
 	}
 }
 
-// Wait returns when the queue should be sent, or false once done is closed.
+// Wait returns when the queue is not empty, or false once done is closed.
 func (p *Pacer) Wait(done <-chan struct{}) bool {
-	if p.fill.Load() >= Crowd {
-		p.Hold(nil)
-	}
 	select {
 	case <-p.queued:
 		return true
@@ -58,11 +54,12 @@ func (p *Pacer) Wait(done <-chan struct{}) bool {
 	}
 }
 
-// Hold waits until the pacer's limit after the last batch, unless the queue is ripe or until is ready.
-func (p *Pacer) Hold(until <-chan struct{}) {
+// Hold waits until the queue is as long as the last batch, or until is ready, but only up to the pacer's limit after that batch.
+// It reports whether the whole time has passed, and something has come meanwhile.
+func (p *Pacer) Hold(until <-chan struct{}) bool {
 	left := p.limit - time.Since(p.lastSent)
 	if left <= 0 {
-		return
+		return false
 	}
 	p.timer.Reset(left)
 	defer p.timer.Stop()
@@ -70,11 +67,13 @@ func (p *Pacer) Hold(until <-chan struct{}) {
 	case <-p.ripe:
 	case <-until:
 	case <-p.timer.C:
+		return len(p.queued) > 0
 	}
+	return false
 }
 
 // Pause lets the queue grow for about a gap after the last batch, unless it fills up. It reports whether
-// anything came meanwhile, and the whole time has passed. The next Wait holds nothing back.
+// anything came meanwhile, and the whole time has passed.
 //
 // Gaps end at their multiples on the wall clock. So a late timer does not lengthen the next one, and the batches of
 // many senders find their receiver awake.

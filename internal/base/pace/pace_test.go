@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
-func TestPacerHoldsOnlyAfterACrowd(t *testing.T) {
+func TestHoldEndsOnceABatchIsAsLargeAsTheLast(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const limit = time.Millisecond
 		p := pace.New(limit)
@@ -19,13 +19,14 @@ func TestPacerHoldsOnlyAfterACrowd(t *testing.T) {
 			for i := range length {
 				p.Added(i + 1)
 			}
+			whole := p.Hold(nil)
+			require.Equal(t, time.Since(began) == limit, whole)
 			require.True(t, p.Wait(nil))
 			p.Taken(length)
 			return time.Since(began)
 		}
-		require.Zero(t, held(1)+held(1), "a lone caller")
 		require.Zero(t, held(20)+held(20), "the same callers came back")
 		require.Equal(t, limit, held(3), "fewer came back")
-		require.Zero(t, held(1))
+		require.False(t, p.Hold(nil), "none came back")
 	})
 }

@@ -26,6 +26,7 @@ const (
 // They all send together, since only the router as a whole can tell that it is busy: among a hundred
 // nodes none ever has a crowd of its own, and callers that come straight back go to other nodes than before.
 // A busy node with many routers also asks for a gap between flushes, since only it can see them all.
+// Once its callers have proved to wait for their answers, a router holds nothing back.
 type batcher struct {
 	pacer  *pace.Pacer
 	relays *relays
@@ -52,10 +53,12 @@ func (r *batcher) add(s *session, first bool, now time.Duration) {
 
 func (r *batcher) run(ctx context.Context) {
 	var due []*session
-	var gaps pace.Gaps
-	for last := 0; r.pacer.Wait(ctx.Done()); {
-		// A node with time to spare answers so quickly that the pacer alone would never see a crowd.
-		if s := r.first(); last < pace.Crowd && !r.steady.Load() && s != nil && s.unanswered() >= pace.Crowd {
+	var company company
+	// Each kind of wait has its own trial, so that a router which wrongly gives up its gaps still batches.
+	var gaps, holds pace.Gaps
+	for last, holding := 0, true; r.pacer.Wait(ctx.Done()); {
+		// A node with time to spare answers so quickly that a crowd would never form.
+		if s := r.first(); holding && last < pace.Crowd && !r.steady.Load() && s != nil && s.unanswered() >= pace.Crowd {
 			r.pacer.Hold(s.answered)
 		}
 		r.pacer.Taken(int(r.queued.Load()))
@@ -63,22 +66,23 @@ func (r *batcher) run(ctx context.Context) {
 		r.mu.Lock()
 		due, r.due = r.due, due[:0]
 		r.mu.Unlock()
-		hold, wide := narrowHold, len(due) >= wideFlush
+		if len(due) == 0 {
+			continue
+		}
+		router := due[0].link.router
+		now, hold, wide := router.mono(), narrowHold, len(due) >= wideFlush
 		if wide {
 			hold = wideHold
 		}
-		var gap, now time.Duration
-		for _, s := range due {
-			gap, now = max(gap, time.Duration(s.gap.Load())), s.link.router.mono()
-		}
-		if last >= busyFlush && len(due) > 0 && due[0].link.router.cheap.Load() {
-			gap = max(gap, narrowHold)
-		}
-		if !gaps.Worthwhile(now) {
+		company.count(now, last)
+		gap := wantedGap(router, due, last)
+		if !gaps.Worthwhile(now) || !company.expected(gap, min(len(*router.links.Load()), wideFlush)) {
 			gap = 0
 		}
-		r.relays.noteRound(now, last, gaps.Worthwhile(now))
-		r.steady.Store(wide || gap > 0)
+		// A node's calls are the steps of many clients' requests, and come in the bursts of its rounds.
+		holding = router.node != nil || holds.Worthwhile(now)
+		r.relays.noteRound(now, last, holding && gaps.Worthwhile(now))
+		r.steady.Store(wide && holding || gap > 0)
 		for _, s := range due {
 			// So many writes in a row would make the last ones late.
 			if wide {
@@ -88,17 +92,39 @@ func (r *batcher) run(ctx context.Context) {
 			}
 		}
 		r.pacer.Share(len(due), hold)
-		if gap > 0 && r.pacer.Pause(gap) {
-			router := due[0].link.router
-			lastAdded, ended := time.Duration(r.lastAdded.Load()), router.mono()
-			// Writers get no benefit of the doubt, since those that wait for each other's locks come late in a gap too.
-			if router.cheap.Load() {
-				lastAdded = min(lastAdded+min(timerGrain, gap/3), ended)
+		switch {
+		case gap > 0:
+			if r.pacer.Pause(gap) {
+				r.judge(&gaps, router, due, now, gap)
 			}
-			gaps.Left(now, lastAdded, ended, r.underWay(router, due))
+		case holding && last >= pace.Crowd:
+			if r.pacer.Hold(nil) {
+				r.judge(&holds, router, due, now, hold)
+			}
 		}
 		clear(due)
 	}
+}
+
+// wantedGap returns the gap that should follow a flush of some calls to the sessions, if the callers lose nothing by it.
+func wantedGap(router *Router, flushed []*session, calls int) (gap time.Duration) {
+	for _, s := range flushed {
+		gap = max(gap, time.Duration(s.gap.Load()))
+	}
+	if calls >= busyFlush && router.cheap.Load() {
+		gap = max(gap, narrowHold)
+	}
+	return gap
+}
+
+// judge tells a trial of a wait that has just taken its whole length.
+func (r *batcher) judge(trial *pace.Gaps, router *Router, flushed []*session, began, length time.Duration) {
+	lastAdded, ended := time.Duration(r.lastAdded.Load()), router.mono()
+	// Writers get no benefit of the doubt, since those that wait for each other's locks come late in a gap too.
+	if router.cheap.Load() {
+		lastAdded = min(lastAdded+min(timerGrain, length/3), ended)
+	}
+	trial.Left(began, lastAdded, ended, r.underWay(router, flushed))
 }
 
 // underWay counts the calls that are queued or unanswered. Among many nodes, it asks only those of the last flush.

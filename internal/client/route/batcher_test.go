@@ -2,12 +2,16 @@ package route
 
 import (
 	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/route/table"
 	"github.com/tallowmere/waybill/test/bubble"
 )
@@ -23,6 +27,7 @@ func TestWhichCallersLeaveGaps(t *testing.T) {
 		"reads that timers begin":            {asked: 3 * ms, period: 3 * ms, at: 3 * ms / 2, calls: 40, spread: 5, wanted: true},
 		"writes at the same times":           {asked: 3 * ms, period: 3 * ms, at: 3 * ms / 2, calls: 40, spread: 5, writes: true},
 		"reads that follow their answers":    {asked: 3 * ms, period: 3 * ms, at: ms / 5, calls: 40, spread: 5},
+		"too few reads to share a packet":    {asked: 3 * ms, period: 30 * ms, at: ms, calls: 1, spread: 1},
 		"very many reads, unasked":           {period: 2 * ms, at: ms, calls: busyFlush, spread: 5, wanted: true},
 		"as many callers that wait, unasked": {period: 2 * ms, at: ms, calls: busyFlush, spread: 1},
 		"fewer reads, unasked":               {period: 2 * ms, at: ms, calls: 40, spread: 5},
@@ -63,4 +68,71 @@ func TestWhichCallersLeaveGaps(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyIndependentCallersAreHeldForACrowd(t *testing.T) {
+	// The node answers all that it has once in each readTime.
+	const callers, readTime = 16, 100 * time.Microsecond
+	start := func(t *testing.T) (call func(), sent *atomic.Int64) {
+		sent = &atomic.Int64{}
+		s := unattendedSession(t, packetCounter{sent})
+		r := s.link.router
+		s.link.session.Store(s)
+		(*r.links.Load())[1] = s.link
+		go r.batcher.run(t.Context())
+		go func() {
+			for pace.Sleep(t.Context(), readTime) {
+				s.mu.Lock()
+				s.failSent(reply{}, func(*waiter) bool { return true })
+				s.mu.Unlock()
+			}
+		}()
+		return func() {
+			w := r.waiters.Get().(*waiter)
+			w.setGet([]byte("k"), 0, 0, table.Hint{})
+			s.enqueue(w)
+			<-w.ended
+		}, sent
+	}
+	t.Run("callers that wait", func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			call, _ := start(t)
+			defer time.Sleep(wideHold)
+			var waited time.Duration
+			// They come all together, and then fewer of them, as when some are in a commit.
+			for round := range 200 {
+				began := time.Now()
+				var calls sync.WaitGroup
+				for range callers - round%2*3 {
+					calls.Go(call)
+				}
+				if calls.Wait(); round >= 150 {
+					waited = max(waited, time.Since(began))
+				}
+			}
+			require.LessOrEqual(t, waited, 2*readTime)
+		})
+	})
+	t.Run("independent callers", func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			call, sent := start(t)
+			defer time.Sleep(wideHold)
+			const count = 5000
+			var calls sync.WaitGroup
+			random := rand.New(rand.NewPCG(1, 2))
+			for range count {
+				calls.Go(call)
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(readTime) / 10))
+			}
+			calls.Wait()
+			require.Less(t, sent.Load(), int64(count/pace.Crowd))
+		})
+	})
+}
+
+type packetCounter struct{ count *atomic.Int64 }
+
+func (c packetCounter) Write(p []byte) (int, error) {
+	c.count.Add(1)
+	return len(p), nil
 }
