@@ -26,3 +26,15 @@ func TestSecondRunnerJoinsSoonerOnlyDuringAHurry(t *testing.T) {
 		require.Equal(t, lateAfter/2, waitBehindAnother())
 	})
 }
+
+func TestRestLastsItsTimeAndRoundsGiveWayToAHurry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := New()
+		r.RestAs(InRounds, 2*time.Second)
+		r.Hurry(time.Second)
+		for _, wanted := range []Rest{Asleep, InRounds, Asleep} {
+			require.Equal(t, wanted, r.resting(r.now()))
+			time.Sleep(time.Second)
+		}
+	})
+}

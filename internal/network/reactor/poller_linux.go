@@ -21,6 +21,8 @@ type poller struct {
 	// quiet says that the last sleep was too long for a nap. The next then goes through Go's scheduler, so that
 	// an idle process comes to rest. Only the sleeper uses it.
 	quiet bool
+	// woke is when the last nap ended.
+	woke time.Time
 }
 
 // events is a runner's memory for a poll.
@@ -73,7 +75,7 @@ func (p *poller) ring() {
 }
 
 // wait returns what has happened. It may return early with nothing.
-func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
+func (p *poller) wait(w *runner, patience time.Duration, mayNap bool, rest Rest) []event {
 	into, n := &w.events, 0
 	switch began := time.Now(); {
 	case patience <= 0:
@@ -89,14 +91,35 @@ func (p *poller) wait(w *runner, patience time.Duration, mayNap bool) []event {
 			w.parked = false
 			runtime.Gosched() // This thread was polling for Go. Another must take that over.
 		}
-		n = doze(p.fd, into, min(patience, longestNap))
-		p.quiet = time.Since(began) >= longestNap
+		n = p.nap(into, began, min(patience, longestNap), rest)
+		p.woke = time.Now()
+		p.quiet = p.woke.Sub(began) >= longestNap
 	}
 	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	for i, e := range into.raw[:n] {
 		into.ready[i] = event{fd: e.Fd, readable: e.Events&(unix.EPOLLIN|ended) != 0, writable: e.Events&(unix.EPOLLOUT|ended) != 0, ended: e.Events&ended != 0}
 	}
 	return into.ready[:n]
+}
+
+// nap waits on the caller's own thread.
+func (p *poller) nap(into *events, began time.Time, patience time.Duration, rest Rest) int {
+	switch rest {
+	case Asleep:
+		return doze(p.fd, into, patience)
+	case Polling:
+		for time.Since(began) < min(pollTime, patience) {
+			if n := look(p.fd, into); n > 0 {
+				return n
+			}
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // to any thread that wants this core
+		}
+	case InRounds:
+		if left := min(roundTime-began.Sub(p.woke), patience); left > 0 {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(left))), nil) // A signal only shortens the round.
+		}
+	}
+	return doze(p.fd, into, max(patience-time.Since(began), 0))
 }
 
 // park waits in Go's scheduler, and then looks. The gate must not stay open afterwards, or each packet would also wake a thread of Go's.
@@ -124,7 +147,7 @@ func (p *poller) park(w *runner, patience time.Duration) (n int) {
 	return n
 }
 
-// doze waits on the caller's own thread.
+// doze sleeps until a socket is ready.
 func doze(fd int, into *events, patience time.Duration) int {
 	timeout := struct{ seconds, nanoseconds int64 }{0, int64(patience)}
 	n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(fd), uintptr(unsafe.Pointer(&into.raw)), uintptr(len(into.raw)), uintptr(unsafe.Pointer(&timeout)), 0, 0)

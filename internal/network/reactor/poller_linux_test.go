@@ -19,3 +19,15 @@ func TestRingJustBeforeARunnerParksIsHeard(t *testing.T) {
 		require.Less(t, time.Since(began), patience)
 	}
 }
+
+func TestEachWayOfRestingEndsByItselfAndHearsARing(t *testing.T) {
+	p, err := newPoller()
+	require.NoError(t, err)
+	defer p.close()
+	for _, rest := range []Rest{Asleep, Polling, InRounds} {
+		p.woke = time.Now()
+		require.Zero(t, p.nap(&events{}, time.Now(), pollTime/2, rest))
+		p.ring()
+		require.Equal(t, 1, p.nap(&events{}, time.Now(), longestNap, rest))
+	}
+}

@@ -59,6 +59,9 @@ type Reactor struct {
 	alarmAt time.Duration
 	// used says that a task has run since the last watch.
 	used bool
+	// rest holds until restUntil.
+	rest      Rest
+	restUntil time.Duration
 }
 
 // A runner is a goroutine that runs tasks.
@@ -84,8 +87,10 @@ func (r *Reactor) Wait() time.Duration { return time.Duration(r.wait.Load()) }
 // Hurry has further runners join much sooner for some time. That spends CPU to shorten each task's wait.
 func (r *Reactor) Hurry(d time.Duration) { r.hurriedUntil.Store(int64(r.now() + d)) }
 
+func (r *Reactor) hurried(now time.Duration) bool { return int64(now) < r.hurriedUntil.Load() }
+
 func (r *Reactor) patience(now time.Duration) time.Duration {
-	if int64(now) < r.hurriedUntil.Load() {
+	if r.hurried(now) {
 		return hurriedAfter
 	}
 	return lateAfter
@@ -173,10 +178,10 @@ func (r *Reactor) next(w *runner) *Task {
 		case r.ready.empty():
 			r.wait.Store(0)
 			r.sleeper, r.sleepsUntil = w, r.timers.next()
-			r.poll(w, r.sleepsUntil-now)
+			r.poll(w, r.sleepsUntil-now, r.resting(now))
 		case polls && now-r.looked > lookEvery:
 			r.looked = now
-			r.poll(w, 0)
+			r.poll(w, 0, Asleep)
 		default:
 			return r.pop(w, now)
 		}
@@ -193,10 +198,10 @@ func (r *Reactor) awake() (n int) {
 	return n
 }
 
-func (r *Reactor) poll(w *runner, patience time.Duration) {
+func (r *Reactor) poll(w *runner, patience time.Duration, rest Rest) {
 	p := r.poller
 	r.mu.Unlock()
-	ready := p.wait(w, patience, r.cores >= napCores)
+	ready := p.wait(w, patience, r.cores >= napCores, rest)
 	r.mu.Lock()
 	r.looked = r.now()
 	if r.sleeper == w {

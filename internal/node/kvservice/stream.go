@@ -21,6 +21,10 @@ import (
 // A stream starts with no more than firstCredit, since many others may be about to start, as after a restart.
 const firstCredit = 16 * admission.OneCall
 
+// A batch's answers share a packet with those of the batches behind it, if no more than sharedBytes of these have come.
+// They then wait for less time than a packet takes.
+const sharedBytes = 1 << 10
+
 var (
 	probeDeferred = probe.New("request_deferred_for_a_slow_reader")
 	probeOverflow = probe.New("response_dropped_for_a_slow_reader")
@@ -161,7 +165,7 @@ func (st *stream) read(into *wire.RequestBatch) (held share, err error) {
 func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	st.server.admission.NoteUse(in.InFlight)
 	requests := len(in.Gets) + len(in.Requests) + len(in.Forwarded)
-	st.server.gaps.note(st.server.mono(), &st.gapPeriod, requests)
+	st.server.gaps.note(st.server.mono(), &st.gapPeriod, requests, in.Steady, st.server.reactor.RestAs)
 	st.sample(in, requests)
 	st.out.expect(requests, in.Steady)
 	if in.Ping {
@@ -186,7 +190,11 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	if j != nil {
 		j.startInline()
 	}
-	if st.out.uncork() || in.Ping {
+	switch due, next := st.out.uncork() || in.Ping, st.conn.Buffered(); {
+	case !due:
+	case next > 0 && next <= sharedBytes:
+		st.out.hurry() // The rest of the next batch may be long in coming.
+	default:
 		st.flush()
 	}
 }
