@@ -171,7 +171,7 @@ func (b *beat) sync(now time.Duration, urgent bool) {
 	gap := min(time.Duration(s.index.peers.Load())*gapPerPeer/time.Duration(cores.Available()), longestGap)
 	// Mail waits a little longer than its gap, so that it goes with the acknowledgements if those are as frequent.
 	b.syncGap, b.mailGap = max(gap, shortestSyncGap), max(gap, shortestMailGap)*5/4
-	if !b.governor.Waits(time.Duration(s.env.Clock.Wall()), int64(b.entries), min(b.syncGap, b.mailGap)) {
+	if !b.governor.Waits(time.Duration(s.env.Clock.Wall()), int64(b.entries), b.syncGap) {
 		b.syncGap, b.mailGap = 0, 0
 	}
 	if b.governor.CallersWait() || b.urgency.prevails {
