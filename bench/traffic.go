@@ -81,16 +81,7 @@ func (b *bench) traffic(ctx context.Context) error {
 		for _, rate := range b.rates {
 			points = append(points, m.run(ctx, rate, b.duration))
 		}
-		if m.err != nil {
-			return m.err
-		}
-		if err := audit(ctx, l); err != nil {
-			return err
-		}
-		for _, p := range points {
-			fmt.Println(p)
-		}
-		return nil
+		return m.report(ctx, points)
 	})
 }
 
@@ -100,6 +91,20 @@ type meter struct {
 	system system.System
 	ledger *ledger.Ledger
 	err    error
+}
+
+// report prints the points, unless one could not be measured or an answer was wrong.
+func (m *meter) report(ctx context.Context, points []point) error {
+	if m.err != nil {
+		return m.err
+	}
+	if err := audit(ctx, m.ledger); err != nil {
+		return err
+	}
+	for _, p := range points {
+		fmt.Println(p)
+	}
+	return nil
 }
 
 func (m *meter) highest(ctx context.Context, duration time.Duration) (p point) {

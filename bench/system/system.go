@@ -53,7 +53,7 @@ type System interface {
 	Close()
 }
 
-// Names lists what [Config.Start] can start.
+// Names lists the systems that are compared by default. [Config.Start] can also start [Tarantool].
 func Names() []string { return []string{"waybill", "postgres", "postgres-pipelined", "etcd"} }
 
 // Start starts an empty system.
@@ -67,8 +67,10 @@ func (c Config) Start(ctx context.Context, name string) (System, error) {
 		return c.StartPostgres(ctx, true)
 	case "etcd":
 		return c.StartEtcd(ctx)
+	case Tarantool:
+		return c.startTarantool(ctx)
 	default:
-		return nil, fmt.Errorf("unknown system %q; choose from %s", name, strings.Join(Names(), ", "))
+		return nil, fmt.Errorf("unknown system %q; choose from %s and %s", name, strings.Join(Names(), ", "), Tarantool)
 	}
 }
 
