@@ -53,14 +53,15 @@ func (h *committer) finishParts(mono time.Duration) (tasks []Task) {
 			tasks = append(tasks, h.writeInTurn(in))
 		}
 		if overdue(in) && !in.Asking && (jammed || in.Due+mostPatience <= mono) {
-			tasks = append(tasks, h.askAnchor(in, mono))
+			spared := mono+leastPatience/2 < in.Came+patienceWith(in.Part.Attempt) || !in.Awaited() && !outOfReach(in, mono)
+			in.Due = mono + leastPatience
+			tasks = append(tasks, h.askAnchor(in, spared))
 		}
 		return false
 	})
 	if in := h.nextToInquire(mono); in != nil {
-		due := in.Due
-		tasks = append(tasks, h.askAnchor(in, mono))
-		in.Due, in.Inquired = due, mono
+		in.Inquired = mono
+		tasks = append(tasks, h.askAnchor(in, true))
 	}
 	return tasks
 }
@@ -75,10 +76,10 @@ func (h *committer) nextToInquire(mono time.Duration) (oldest *txn.Intent) {
 		}
 		return in.Asking
 	})
-	if asking != nil || oldest == nil || mono >= oldest.Came+leastPatience/2 {
+	if asking != nil || oldest == nil || mono >= oldest.Came+leastPatience {
 		return nil
 	}
-	if mono < oldest.Came+max(firstInquiry, 2*(oldest.Inquired-oldest.Came)) {
+	if mono < oldest.Came+max(firstInquiry, (oldest.Inquired-oldest.Came)*3/2) {
 		return nil
 	}
 	return oldest
@@ -86,11 +87,10 @@ func (h *committer) nextToInquire(mono time.Duration) (oldest *txn.Intent) {
 
 // askAnchor has a part's anchor decide its attempt, and resolves it accordingly. One that is spared is
 // barred only if its coordinator is no longer the anchor's holder.
-func (h *committer) askAnchor(in *txn.Intent, mono time.Duration) Task {
+func (h *committer) askAnchor(in *txn.Intent, spared bool) Task {
 	partAbandoned.Hit()
 	part := in.Part
-	spared := mono+leastPatience/2 < in.Came+patienceWith(part.Attempt) || !in.Awaited() && !outOfReach(in, mono)
-	in.Asking, in.Due = true, mono+leastPatience
+	in.Asking = true
 	return func(ctx context.Context, ask Ask) {
 		defer h.lower(&in.Asking)
 		ctx, cancel := context.WithTimeout(ctx, mostPatience/2)
