@@ -68,7 +68,7 @@ func (h *committer) finishParts(mono time.Duration) (tasks []Task) {
 
 // nextToInquire returns the oldest part in the way that is not yet due. It has one asked about at a time, and each
 // ever more rarely, since in a busy range the coordinators are only slow.
-func (h *committer) nextToInquire(mono time.Duration) (oldest *txn.Intent) {
+func (h *core) nextToInquire(mono time.Duration) (oldest *txn.Intent) {
 	asking := h.txns.Intents.Find(func(in *txn.Intent) bool {
 		waits := in.Part != nil && in.Durable && !in.Resolving && in.Commit == 0 && in.Awaited()
 		if waits && (oldest == nil || in.Came < oldest.Came) {

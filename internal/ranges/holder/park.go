@@ -42,7 +42,8 @@ func (h *core) watchParked() {
 	h.txns.Expire(h.env.Mono())
 	if h.parking.watching = !h.txns.Room.Empty(); h.parking.watching {
 		h.parking.watch.Reset(watchTime)
-		h.wake(false) // They may wait for an abandoned part, which takes a tick.
+		// They may wait for an abandoned part, which takes a tick. A range that is not urgent has those only rarely.
+		h.wake(h.nextToInquire(h.env.Mono()) != nil)
 	}
 	h.mu.Unlock()
 	h.resumeWoken()
