@@ -90,7 +90,7 @@ func TestTransactionsLeaveASilentNode(t *testing.T) {
 					})
 					s.t.Log(fault.name, permille(took, 500), permille(took, 990), permille(took, 1000))
 					assert.Less(s.t, permille(took, 990), 150*time.Millisecond, fault.name)
-					assert.Less(s.t, permille(took, 1000), 350*time.Millisecond, fault.name) // A repeat that has added to a counter waits out the clocks (X17).
+					assert.Less(s.t, permille(took, 1000), 400*time.Millisecond, fault.name) // A repeat that has added to a counter waits out the clocks (X17).
 					require.NoError(s.t, s.awaitHealth())
 					time.Sleep(3 * time.Second)
 				}

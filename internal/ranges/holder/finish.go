@@ -74,7 +74,7 @@ func (h *core) nextToInquire(mono time.Duration) (oldest *txn.Intent) {
 		if waits && (oldest == nil || in.Came < oldest.Came) {
 			oldest = in
 		}
-		return in.Asking
+		return in.Asking && in.Commit == 0 // One that has committed may wait for its turn behind the next.
 	})
 	if asking != nil || oldest == nil || mono >= oldest.Came+leastPatience {
 		return nil
