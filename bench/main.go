@@ -105,6 +105,7 @@ func rootCommand() *cobra.Command {
 		})
 	}
 	root.AddCommand(
+		b.callersCommand(),
 		b.paymentsCommand(),
 		b.standbyCommand(),
 		b.slowCommand(),
