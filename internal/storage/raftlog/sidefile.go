@@ -121,7 +121,10 @@ func (d *disk) writeSideFile(name string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	err = d.withSpace(func() error { return writeWhole(file, content) })
+	err = d.withSpace(func() error {
+		_, err := file.WriteAt(content, 0)
+		return err
+	})
 	if err == nil {
 		err = file.SyncData()
 	}
