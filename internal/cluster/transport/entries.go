@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
@@ -57,9 +58,27 @@ func (t *Transport) sendEntries(head *wire.RangeMessage, send func([]byte) error
 	if err != nil {
 		return err
 	}
-	answer, f := &wire.RangeMessage{Entries: entries}, rpc.NewFrame()
+	// The answer is a RangeMessage with the entries alone. Large data goes from where it lies, after the fields that precede it.
+	const entriesField, dataField = 10, 4
+	f := rpc.NewFrame()
 	defer f.Release()
-	f.Append(answer, answer.SizeVT())
+	for _, e := range entries {
+		f.Bytes = protowire.AppendVarint(protowire.AppendTag(f.Bytes, entriesField, protowire.BytesType), uint64(e.SizeVT()))
+		if len(e.Data) < largeBytes {
+			f.Append(e, e.SizeVT())
+			continue
+		}
+		before := &wire.Entry{Term: e.Term, Index: e.Index, Type: e.Type}
+		f.Append(before, before.SizeVT())
+		f.Bytes = protowire.AppendVarint(protowire.AppendTag(f.Bytes, dataField, protowire.BytesType), uint64(len(e.Data)))
+		if err := send(f.Payload()); err != nil {
+			return err
+		}
+		if err := send(e.Data); err != nil {
+			return err
+		}
+		f.Bytes = f.Bytes[:len(f.Bytes)-f.Size()]
+	}
 	return send(f.Payload())
 }
 

@@ -223,7 +223,7 @@ func (g *Group) locate(lo, hi, maxBytes uint64, sideFiles bool) ([]fetch, error)
 	for i, r := range refs {
 		f := &fetches[i]
 		if f.ref, f.sideFile = r, l.contents.sideFiles[r.address]; f.sideFile != nil {
-			if f.entry.Data = f.sideFile.data; f.entry.Data == nil && !sideFiles {
+			if f.entry.Data = f.sideFile.inMemory(); f.entry.Data == nil && !sideFiles {
 				f.entry.Data = unread
 			} else if f.entry.Data == nil {
 				probeSideFileRead.Hit()

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +24,8 @@ const (
 	sideFileSuffix = ".annex"
 	// hasSideFile is set in the type byte of an entry that has a side file.
 	hasSideFile = 0x80
+	// A smaller side file is cheap to read back.
+	lingeringBytes = 1 << 20
 )
 
 var probeSideFileRead = probe.New("log_annex_read_from_disk")
@@ -37,8 +41,18 @@ type sideFile struct {
 
 	// data is all of the entry's, while its frame is in memory.
 	data []byte
+	// lingering finds a large one's data afterwards, until that is collected. Followers often fetch it just then.
+	lingering weak.Pointer[byte]
 	// written gives the outcome of writing the file. It is nil once the frame is synced.
 	written chan error
+}
+
+// inMemory returns all of the entry's data, or nil if that must be read from the file.
+func (a *sideFile) inMemory() []byte {
+	if first := a.lingering.Value(); a.data == nil && first != nil {
+		return unsafe.Slice(first, len(a.head)+int(a.size))
+	}
+	return a.data
 }
 
 // stub returns the entry as a frame holds it.
@@ -71,6 +85,9 @@ func (l *Log) detach(f *frame, entries []Entry) []Entry {
 		a := &sideFile{
 			kind: byte(e.Type), name: fmt.Sprintf("%016x-%x%s", f.position, len(f.sideFiles), sideFileSuffix),
 			size: uint32(size), sum: checksum(content), head: slices.Clone(head), data: e.Data, written: make(chan error, 1),
+		}
+		if size >= lingeringBytes {
+			a.lingering = weak.Make(&e.Data[0])
 		}
 		written := a.written
 		l.sideWriters.Go(func() { written <- l.disk.writeSideFile(a.name, content) })
