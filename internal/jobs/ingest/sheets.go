@@ -39,8 +39,12 @@ type sheets struct {
 	size int
 }
 
-// NewSheetWriter returns a writer whose own sheets have about sheetBytes of rows. Its blocks are so many times a Writer's.
+// NewSheetWriter returns a writer whose own sheets have about sheetBytes of rows. Its blocks are so many times a Writer's,
+// unless the node serves clients, whose writes would wait behind them.
 func (p *Protocol) NewSheetWriter(ctx context.Context, id uint64, sheetBytes, scale int) *SheetWriter {
+	if p.Throttle.Busy() {
+		scale = 1
+	}
 	return &SheetWriter{w: p.NewWriter(ctx, id, nil), sheetBytes: sheetBytes, blockBytes: scale * p.limits.BlockBytes}
 }
 

@@ -37,7 +37,7 @@ func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
 // sheetScale returns that of wire.RestoreUnitRequest, for total bytes of a plan. Each block becomes a table, and a store
 // that gets too many writes them again to join them. Small blocks take less memory, and are sooner on their way.
 func (r *run) sheetScale(ctx context.Context, total uint64) (uint32, error) {
-	const bytesPerStep, largest = 4 << 30, 4
+	const bytesPerStep, largest = 256 << 20, 4
 	if has, err := r.Has(ctx, protocol.Sheets); !has || r.req.ReplaceSpan {
 		return 0, err
 	}
