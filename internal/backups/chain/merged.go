@@ -113,11 +113,7 @@ func (c Chain) Compactions() (runs []Run) {
 	}
 	steps := c.route(Run{0, last}, c.Last().End)
 	above, bottom := steps[:len(steps)-1], steps[len(steps)-1]
-	var increments uint64
-	for _, s := range above {
-		increments += chainpb.Weight(s.root)
-	}
-	if len(above) > 0 && 2*increments >= chainpb.Weight(bottom.root) {
+	if len(above) > 0 && 2*weightOf(above) >= chainpb.Weight(bottom.root) {
 		return c.addIfMissing(nil, Run{0, last})
 	}
 	loose := slices.IndexFunc(steps, func(s step) bool { return s.links > 1 || s.First == bottom.First })

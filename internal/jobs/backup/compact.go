@@ -73,6 +73,11 @@ func (c compactor) run(ctx context.Context, h *job.Handle, req *api.StartCompact
 	if err := m.prune(ctx); err != nil {
 		return nil, err
 	}
+	if req.JoinOnly && result.Merged > 0 {
+		if err := m.dropOutdated(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return result.MarshalVT()
 }
 
@@ -111,8 +116,10 @@ func (m *merger) compact(ctx context.Context, joinOnly bool) (*chain.Chain, erro
 		return nil, err
 	}
 	return target, m.pinned(ctx, target, func() (err error) {
-		if err = m.join(ctx, target); err != nil || joinOnly {
+		if err = m.join(ctx, target); err != nil {
 			return err
+		} else if joinOnly {
+			return m.mergeIfDue(ctx, target)
 		}
 		for runs := target.Compactions(); len(runs) > 0 && err == nil; runs = target.Compactions() {
 			err = m.mergeAll(ctx, target, runs)

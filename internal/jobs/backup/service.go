@@ -55,6 +55,8 @@ type Limits struct {
 	// for readers that have opened them. The defaults are 170 and an hour.
 	MaxLinks   int
 	KeepJoined time.Duration
+	// MergeEvery is how often a schedule whose full backups are rarer merges its chain. The default is a week.
+	MergeEvery time.Duration
 }
 
 func (l Limits) maxLinks() int { return cmp.Or(l.MaxLinks, chain.MaxLinks) }

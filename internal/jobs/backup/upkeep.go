@@ -42,6 +42,14 @@ func (r *run) planUpkeep(ctx context.Context, catalog chain.Part) error {
 	if err != nil {
 		return err
 	}
+	if len(catalog) > 0 && long == 0 {
+		newest := catalog[len(catalog)-1]
+		if due, err := r.mergeDue(ctx, seen.Schedule, newest, now); err != nil {
+			return err
+		} else if due {
+			long = newest.Number
+		}
+	}
 	last, failed := seen.Upkeep.GetKind(), failureAfter(seen.Upkeep, nil) != nil
 	// A job that has failed may have left work that the chains do not show.
 	expiry := r.scheduledExpiry(seen, now)
