@@ -37,6 +37,8 @@ func (c Catalog) OutdatedMerges() (whole []*chainpb.Merged) {
 			}
 		}
 	}
-	slices.SortFunc(whole, func(a, b *chainpb.Merged) int { return cmp.Or(cmp.Compare(a.Chain, b.Chain), cmp.Compare(a.Last, b.Last)) })
+	slices.SortFunc(whole, func(a, b *chainpb.Merged) int {
+		return cmp.Or(cmp.Compare(a.Chain, b.Chain), cmp.Compare(a.Last, b.Last))
+	})
 	return whole[:max(len(whole)-kept, 0)]
 }
