@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/storage/mvcc"
@@ -67,7 +68,7 @@ func (h host) sendRows(ctx context.Context, own raftlog.GroupID, to *wire.Replic
 		if err := begin(header); err != nil {
 			return err
 		}
-		return writeRows(body, view, header)
+		return writeRows(body, view, header, h.cfg.Has != nil && h.cfg.Has(protocol.CopiesInBlocks))
 	})
 	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
 		return needlessFrom, nil // Raft asks for copies until it is told how far the follower has come.
@@ -93,12 +94,16 @@ func (h host) needlessFrom(own raftlog.GroupID, lack replica.Lack) uint64 {
 	return h.cfg.Log.Group(own).Base().Index
 }
 
-func writeRows(body io.Writer, view *mvcc.View, h *wire.SnapshotHeader) error {
+func writeRows(body io.Writer, view *mvcc.View, h *wire.SnapshotHeader, inBlocks bool) error {
+	write := view.WriteSnapshot
+	if inBlocks {
+		write = view.WriteSnapshotInBlocks
+	}
 	if h.Body == wire.SnapshotHeader_ROWS {
-		return view.WriteSnapshot(body, h.Range.Span())
+		return write(body, h.Range.Span())
 	}
 	packed := s2.NewWriter(body, s2.WriterConcurrency(1), s2.WriterBlockSize(packedBytes))
-	return cmp.Or(view.WriteSnapshot(packed, h.Range.Span()), packed.Close())
+	return cmp.Or(write(packed, h.Range.Span()), packed.Close())
 }
 
 // ReceiveSnapshot creates or replaces a replica from a copy of its range. It succeeds once the replica

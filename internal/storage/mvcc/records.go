@@ -86,13 +86,19 @@ func (e *Engine) DropRecords(fromKind, toKind uint32, locals ...Local) error {
 func walk(view lsm.View, keys span.Span, visit func(entry.Entry) error) (err error) {
 	it := view.Scan(keys, 0)
 	for found := it.SeekGE(keys.Start); found && err == nil; found = it.Next() {
-		for stored := it.Version(latest); stored != nil; stored = it.Version(stored.Timestamp() - 1) {
-			if err = visit(stored); err != nil || stored.Timestamp() == 0 {
-				break
-			}
-		}
+		err = visitKey(it, visit)
 	}
 	return cmp.Or(err, diskError("reading the store", it.Close()))
+}
+
+// visitKey visits the entries of the key that an iterator is at.
+func visitKey(it *lsm.Iterator, visit func(entry.Entry) error) error {
+	for stored := it.Version(latest); stored != nil; stored = it.Version(stored.Timestamp() - 1) {
+		if err := visit(stored); err != nil || stored.Timestamp() == 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 // storedSpans returns, in order, where the records and versions of the keys in s are stored.

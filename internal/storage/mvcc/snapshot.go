@@ -10,16 +10,21 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/storage/lsm"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
+	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
 // View is the engine's state at one moment (R3). It keeps files and buffers alive until it is closed.
 type View struct {
 	view       lsm.View
 	frameBytes int
+	// A smaller block is not worth sending as it is stored.
+	leastBlockBytes int
 }
 
 // Pin returns a view of the present. It does not wait for the disk.
-func (e *Engine) Pin() (*View, error) { return &View{e.db.Pin(), e.opts.BulkBytes}, nil }
+func (e *Engine) Pin() (*View, error) {
+	return &View{e.db.Pin(), e.opts.BulkBytes, min(e.db.BlockBytes()/2, 2<<10)}, nil
+}
 
 // Local returns a local's value, or nil if it does not exist.
 func (v *View) Local(name []byte) ([]byte, error) { return valueAt(v.view, appendLocalKey(nil, name)) }
@@ -65,6 +70,9 @@ type Staged struct {
 	size int
 	// last has the key and timestamp of the entry that was added last.
 	last entry.Entry
+	// block is the last that came as it is stored. closed says that last is from there, so that its key can take no more entries.
+	block  table.Block
+	closed bool
 	// deleted is samples of the deleted keys, and deletions counts those.
 	deleted   [][]byte
 	deletions int
@@ -90,6 +98,18 @@ func (e *Engine) Stage(r io.Reader, s span.Span) (*Staged, error) {
 }
 
 func (st *Staged) add(stored entry.Entry) error {
+	switch {
+	case len(stored.Key()) == 0:
+		return st.addBlock(stored.Value())
+	case st.closed && bytes.Equal(stored.Key(), st.last.Key()):
+		return errBadSnapshot("has a block within a key")
+	}
+	st.closed = false
+	return st.addEntry(stored)
+}
+
+// note checks the next entry, and counts it.
+func (st *Staged) note(stored entry.Entry) error {
 	key, err := keyOf(stored)
 	if err != nil {
 		return err
@@ -107,7 +127,15 @@ func (st *Staged) add(stored entry.Entry) error {
 		}
 	}
 	st.last = entry.Append(st.last[:0], stored.Key(), stored.Timestamp())
-	if st.size += len(stored); st.size <= st.e.opts.BulkBytes {
+	st.size += len(stored)
+	return nil
+}
+
+func (st *Staged) addEntry(stored entry.Entry) error {
+	if err := st.note(stored); err != nil {
+		return err
+	}
+	if st.size <= st.e.opts.BulkBytes {
 		st.held = append(st.held, stored...)
 		return nil
 	}

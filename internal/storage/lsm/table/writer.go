@@ -152,11 +152,17 @@ func (w *Writer) Copy(from *Iterator, keep func(entry.Entry) bool) bool {
 		}
 	}
 	s.at = s.len() - 1
-	open.lastKey = append(open.lastKey[:0], from.arrive()...)
-	w.list(&w.current, 1, open.lastKey, newest, w.put(s.content))
+	w.putCopy(s.content, from.arrive(), newest)
+	return true
+}
+
+// putCopy writes a stored block whose entries have been counted.
+func (w *Writer) putCopy(content, lastKey []byte, newest uint64) {
+	open := &w.current[0]
+	open.lastKey = append(open.lastKey[:0], lastKey...)
+	w.list(&w.current, 1, open.lastKey, newest, w.put(content))
 	w.closedBlock(&w.current)
 	w.stretched = true
-	return true
 }
 
 // AtBlock reports whether the iterator is at the first key of a block that has no erasures, and only keys that are
