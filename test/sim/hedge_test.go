@@ -119,24 +119,26 @@ func TestReadsDoNotWaitForAHolderThatKeepsFreezing(t *testing.T) {
 	})
 }
 
+func (s stage) stallAll(times int) {
+	for range times {
+		var all []path
+		for _, m := range s.machines {
+			all = append(all, s.pathsOf(m)...)
+		}
+		open := s.network.block(all)
+		time.Sleep(30 * time.Millisecond)
+		open()
+		time.Sleep(70 * time.Millisecond)
+	}
+}
+
 // A4.
 func TestHedgesStopWhenAllNodesAreSlow(t *testing.T) {
 	onHedgedStage(t, func(s stage, ranges []string) {
 		before := probe.Count("read_hedged") // The first reads may have met leases that were still being spread.
 		calm := s.timeReads(ranges, func() { time.Sleep(2 * time.Second) })
 		require.Less(t, int(probe.Count("read_hedged")-before), len(calm)/100, "few reads are late in a calm cluster")
-		took := s.timeReads(ranges, func() {
-			for range 100 {
-				var all []path
-				for _, m := range s.machines {
-					all = append(all, s.pathsOf(m)...)
-				}
-				open := s.network.block(all)
-				time.Sleep(30 * time.Millisecond)
-				open()
-				time.Sleep(70 * time.Millisecond)
-			}
-		})
+		took := s.timeReads(ranges, func() { s.stallAll(100) })
 		require.Less(t, int(probe.Count("read_hedged")), len(took)/10)
 	})
 }

@@ -106,7 +106,7 @@ func (c nodeConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method s
 // zero that is the same node as before, if it answers, since each one asked takes a connection.
 func (r *Router) askAny(ctx context.Context, tries int, ask func(context.Context, wire.RoutingClient) error) (err error) {
 	l := r.asked.Load()
-	if l == nil || tries > 0 || l.up() == nil {
+	if l == nil || tries > 0 || l.up() == nil || r.shuns(l.store) {
 		if l, err = r.anyLink(tries); err != nil {
 			return err
 		}

@@ -123,6 +123,9 @@ func (r *Router) anyLink(tries int) (*link, error) {
 	if len(up) == 0 {
 		return nil, err
 	}
+	if prompt := slices.DeleteFunc(slices.Clone(up), func(l *link) bool { return r.shuns(l.store) }); len(prompt) > 0 {
+		up = prompt
+	}
 	slices.SortFunc(up, func(a, b *link) int { return cmp.Compare(a.store, b.store) })
 	return up[(r.started.Nanosecond()/1000+tries)%len(up)], nil
 }

@@ -115,7 +115,7 @@ func (r *Router) miss(ctx context.Context, key []byte, reverse bool, tries int) 
 // the same endpoints soon ask different ones.
 func (r *Router) lookup(ctx context.Context, key []byte, reverse bool, tries int, take func([]byte) error) (err error) {
 	l := r.lookups.newest.Load()
-	if l == nil || tries > 0 || l.up() == nil {
+	if l == nil || tries > 0 || l.up() == nil || r.shuns(l.store) {
 		if l, err = r.anyLink(tries); err != nil {
 			return err
 		}
