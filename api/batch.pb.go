@@ -92,7 +92,7 @@ type Call struct {
 	// Answered with a timestamp to scan the span as of, and the cursor from which its changes go on after that.
 	Cursor *CursorRequest `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Step   *Step          `protobuf:"bytes,11,opt,name=step,proto3" json:"step,omitempty"`
-	// One page, answered with lookup. It takes no for_txn.
+	// One page, answered with lookup and stamp.
 	Lookup        *LookupRequest `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

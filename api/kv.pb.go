@@ -683,7 +683,9 @@ type LookupRequest struct {
 	// The one that came with as_of.
 	Stamp string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The lookup is a transaction's, so the answer has a read. The caller must be able to read all keys of the index.
-	ForTxn        bool `protobuf:"varint,10,opt,name=for_txn,json=forTxn,proto3" json:"for_txn,omitempty"`
+	ForTxn bool `protobuf:"varint,10,opt,name=for_txn,json=forTxn,proto3" json:"for_txn,omitempty"`
+	// With for_txn: its writes so far, which the result then shows.
+	Pending       []*TxnRequest_Write `protobuf:"bytes,11,rep,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *LookupRequest) GetForTxn() bool {
 		return x.ForTxn
 	}
 	return false
+}
+
+func (x *LookupRequest) GetPending() []*TxnRequest_Write {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
 }
 
 type LookupResponse struct {
@@ -1984,7 +1993,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\xf8\x01\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\"\xb0\x02\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x16\n" +
 	"\x06equals\x18\x02 \x03(\tR\x06equals\x12\x19\n" +
@@ -1996,7 +2005,8 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05after\x18\b \x01(\tR\x05after\x12\x14\n" +
 	"\x05stamp\x18\t \x01(\tR\x05stamp\x12\x17\n" +
 	"\afor_txn\x18\n" +
-	" \x01(\bR\x06forTxn\"\x9f\x01\n" +
+	" \x01(\bR\x06forTxn\x126\n" +
+	"\apending\x18\v \x03(\v2\x1c.waybill.v1.TxnRequest.WriteR\apending\"\x9f\x01\n" +
 	"\x0eLookupResponse\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.waybill.v1.KeyValueR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x14\n" +
@@ -2162,45 +2172,46 @@ var file_api_kv_proto_depIdxs = []int32{
 	3,  // 2: waybill.v1.CountRequest.span:type_name -> waybill.v1.KeySpan
 	3,  // 3: waybill.v1.ScanRequest.span:type_name -> waybill.v1.KeySpan
 	2,  // 4: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
-	2,  // 5: waybill.v1.LookupResponse.rows:type_name -> waybill.v1.KeyValue
-	3,  // 6: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
-	14, // 7: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
-	24, // 8: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
-	25, // 9: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
-	3,  // 10: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
-	16, // 11: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
-	16, // 12: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
-	8,  // 13: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
-	3,  // 14: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
-	2,  // 15: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
-	2,  // 16: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
-	1,  // 17: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
-	0,  // 18: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
-	4,  // 19: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
-	8,  // 20: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
-	10, // 21: waybill.v1.KV.Lookup:input_type -> waybill.v1.LookupRequest
-	6,  // 22: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
-	12, // 23: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
-	12, // 24: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
-	15, // 25: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	17, // 26: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
-	20, // 27: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	22, // 28: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 29: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	9,  // 30: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	11, // 31: waybill.v1.KV.Lookup:output_type -> waybill.v1.LookupResponse
-	7,  // 32: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
-	13, // 33: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
-	13, // 34: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
-	19, // 35: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	18, // 36: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
-	21, // 37: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	23, // 38: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	29, // [29:39] is the sub-list for method output_type
-	19, // [19:29] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 5: waybill.v1.LookupRequest.pending:type_name -> waybill.v1.TxnRequest.Write
+	2,  // 6: waybill.v1.LookupResponse.rows:type_name -> waybill.v1.KeyValue
+	3,  // 7: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
+	14, // 8: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
+	24, // 9: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
+	25, // 10: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
+	3,  // 11: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
+	16, // 12: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
+	16, // 13: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
+	8,  // 14: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
+	3,  // 15: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
+	2,  // 16: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
+	2,  // 17: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
+	1,  // 18: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
+	0,  // 19: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
+	4,  // 20: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
+	8,  // 21: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
+	10, // 22: waybill.v1.KV.Lookup:input_type -> waybill.v1.LookupRequest
+	6,  // 23: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
+	12, // 24: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
+	12, // 25: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
+	15, // 26: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	17, // 27: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
+	20, // 28: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	22, // 29: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 30: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	9,  // 31: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	11, // 32: waybill.v1.KV.Lookup:output_type -> waybill.v1.LookupResponse
+	7,  // 33: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
+	13, // 34: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	13, // 35: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
+	19, // 36: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	18, // 37: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
+	21, // 38: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	23, // 39: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }

@@ -5,5 +5,6 @@ export { Row } from "./data.js";
 export type { Bytes, ScanOptions, Span, Timestamp } from "./data.js";
 export { WaybillError } from "./error.js";
 export type { Code } from "./error.js";
+export type { Field, Where } from "./lookup.js";
 export type { Transaction } from "./transaction.js";
 export type { CallOptions, ClientOptions } from "./transport.js";

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -71,7 +72,7 @@ type txLookup struct {
 	query *wire.IndexQuery
 	left  int
 	// written is the transaction's own writes as the loop began.
-	written map[string]*wire.Write
+	written writeSet
 }
 
 type foundRow struct {
@@ -80,39 +81,47 @@ type foundRow struct {
 }
 
 func (tx *Tx) newLookup(query *wire.IndexQuery) *txLookup {
-	l := &txLookup{tx: tx, query: query.CloneVT(), left: cmp.Or(int(query.Limit), math.MaxInt), written: map[string]*wire.Write{}}
-	for _, w := range tx.writes.list {
-		l.written[string(w.Key)] = w
-	}
-	return l
+	written := writeSet{list: slices.Clone(tx.writes.list), index: maps.Clone(tx.writes.index)}
+	return &txLookup{tx: tx, query: query.CloneVT(), left: cmp.Or(int(query.Limit), math.MaxInt), written: written}
 }
 
-// next reads one page, all of which counts as read.
-func (l *txLookup) next() ([]foundRow, *wire.Span, error) {
-	tx, q := l.tx, l.query
+// next reads one page, all of which counts as read. read is that of its entries.
+func (l *txLookup) next() (_ []foundRow, read *wire.Span, _ error) {
 	page, err := l.fetch()
 	if err != nil {
 		return nil, nil, err
 	}
+	found, reads, err := overlay(l.query, page, &l.written, l.left)
+	if l.query.Resume = page.Resume; len(reads) > 0 {
+		l.tx.snapshot.reads, read = append(l.tx.snapshot.reads, reads...), reads[0]
+	}
+	return found, read, err
+}
+
+// overlay lays a transaction's writes over a page, and cuts that down to a limit. It returns the rows, and what has been read: first
+// the entries that the page has passed, and then the stored rows.
+func overlay(q *wire.IndexQuery, page *wire.IndexPage, written *writeSet, limit int) (found []foundRow, reads []*wire.Span, _ error) {
 	covered, err := coveredBy(q, page)
-	if q.Resume = page.Resume; err != nil || covered.Empty() {
+	if err != nil || covered.Empty() {
 		return nil, nil, err
 	}
-	read := wire.NewSpan(covered)
-	tx.snapshot.reads = append(tx.snapshot.reads, read)
-	var rows []*wire.Row
-	for _, row := range page.Rows {
-		if l.written[string(row.Key)] == nil {
-			tx.snapshot.reads, rows = append(tx.snapshot.reads, &wire.Span{Start: bytes.Clone(row.Key)}), append(rows, row)
-		}
-	}
-	for _, w := range l.written {
+	rows := slices.DeleteFunc(page.Rows, func(row *wire.Row) bool { return written.find(row.Key) >= 0 })
+	for _, w := range written.list {
 		if w.Kind == wire.Write_PUT && page.Index.Covers(w.Key) {
 			rows = append(rows, writtenRow(w))
 		}
 	}
-	found, err := inOrder(page.Index, rows, covered, q.Reverse)
-	return found, read, err
+	if found, err = inOrder(page.Index, rows, covered, q.Reverse); len(found) >= limit {
+		found, page.Resume = found[:limit], found[limit-1].entry
+		covered = upToEntry(covered, page.Resume, q.Reverse)
+	}
+	reads = append(reads, wire.NewSpan(covered))
+	for _, f := range found {
+		if written.find(f.row.Key) < 0 {
+			reads = append(reads, &wire.Span{Start: bytes.Clone(f.row.Key)})
+		}
+	}
+	return found, reads, err
 }
 
 // coveredBy returns the entries that a page has passed.

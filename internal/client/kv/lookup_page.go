@@ -70,8 +70,6 @@ func (db *DB) LookupPage(ctx context.Context, q *wire.IndexQuery) (page *wire.In
 	return page, nil
 }
 
-func runOf(page *wire.IndexPage) run.ID { return run.ID(page.Run) }
-
 // pager is the reading of one page.
 type pager struct {
 	*DB

@@ -1,12 +1,15 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
+	"math"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -46,6 +49,9 @@ func (db *DB) LookupFor(ctx context.Context, req *api.LookupRequest) (*api.Looku
 	if req.After != "" && req.AsOf == 0 {
 		return nil, api.Errorf(api.Code_INVALID, "a lookup goes on as of its first page's read timestamp, and the request names none")
 	}
+	if len(req.Pending) > 0 && !req.ForTxn {
+		return nil, api.Errorf(api.Code_INVALID, "pending writes go only with for_txn")
+	}
 	id, err := db.router.ParseStamp(req.Stamp, req.AsOf)
 	if err != nil {
 		return nil, err
@@ -56,34 +62,48 @@ func (db *DB) LookupFor(ctx context.Context, req *api.LookupRequest) (*api.Looku
 		return nil, err
 	}
 	resp := publicPage(page.Rows, page.Resume)
-	resp.ReadTimestamp, resp.Stamp = page.Timestamp, db.router.Stamp(runOf(page))
 	if req.ForTxn {
-		resp.Read, err = db.readOf(ctx, q, page)
+		if resp, err = db.forTxn(ctx, q, page, req.Pending); err != nil {
+			return nil, err
+		}
 	}
+	resp.ReadTimestamp, resp.Stamp = page.Timestamp, db.router.Stamp(run.ID(page.Run))
+	return resp, nil
+}
+
+// forTxn returns a page as a transaction sees it that its caller keeps, with what that has read as text.
+func (db *DB) forTxn(ctx context.Context, q *wire.IndexQuery, page *wire.IndexPage, pending []*api.TxnRequest_Write) (*api.LookupResponse, error) {
+	if err := auth.Report(ctx, mayLookUp(db.caller(ctx), page.Index, true)); err != nil {
+		return nil, err
+	}
+	var written writeSet
+	for _, w := range pending {
+		tagged, err := taggedWrite(w)
+		if err == nil {
+			err = written.set(tagged)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	found, reads, err := overlay(q, page, &written, cmp.Or(int(q.Limit), math.MaxInt))
+	if err != nil {
+		return nil, err
+	}
+	packed, err := (&wire.Txn{ReadTimestamp: page.Timestamp, Reads: reads}).MarshalVT()
+	resp := publicPage(rowsOf(found), page.Resume)
+	resp.Read = opaque.EncodeToString(packed)
 	return resp, err
 }
 
-// readOf returns what a transaction has read with a page, as text.
-func (db *DB) readOf(ctx context.Context, q *wire.IndexQuery, page *wire.IndexPage) (string, error) {
-	covered, err := coveredBy(q, page)
-	if err == nil {
-		err = auth.Report(ctx, mayLookUp(db.caller(ctx), page.Index, true))
+func rowsOf(found []foundRow) (rows []*wire.Row) {
+	for _, f := range found {
+		rows = append(rows, f.row)
 	}
-	if err != nil {
-		return "", err
-	}
-	read := &wire.Txn{ReadTimestamp: page.Timestamp}
-	if !covered.Empty() {
-		read.Reads = append(read.Reads, wire.NewSpan(covered))
-	}
-	for _, row := range page.Rows {
-		read.Reads = append(read.Reads, &wire.Span{Start: row.Key})
-	}
-	packed, err := read.MarshalVT()
-	return opaque.EncodeToString(packed), err
+	return rows
 }
 
-// addLookups undoes readOf. The text is the caller's to change, so each read is checked as if it had been named.
+// addLookups takes the reads that forTxn gave. The text is the caller's to change, so each read is checked as if it had been named.
 func (db *DB) addLookups(ctx context.Context, txn *wire.Txn, reads []string) error {
 	for _, text := range reads {
 		var page wire.Txn
@@ -121,15 +141,6 @@ func (tx *Tx) LookupFor(req *api.LookupRequest) (*api.LookupResponse, error) {
 		return nil, err
 	}
 	l := tx.newLookup(q)
-	found, read, err := l.next()
-	if len(found) >= l.left {
-		found = found[:l.left]
-		l.query.Resume = found[len(found)-1].entry
-		l.stopAt(read, l.query.Resume)
-	}
-	rows := make([]*wire.Row, len(found))
-	for i, f := range found {
-		rows[i] = f.row
-	}
-	return publicPage(rows, l.query.Resume), err
+	found, _, err := l.next()
+	return publicPage(rowsOf(found), l.query.Resume), err
 }

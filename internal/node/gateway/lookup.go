@@ -59,7 +59,7 @@ func lookupPage[Page interface{ SizeVT() int }](ctx context.Context, h *holding,
 }
 
 func (h *holding) httpLookup(w http.ResponseWriter, r *http.Request) error {
-	req, err := readBrief(h, r, apijson.ReadLookup)
+	req, err := readRows(h, r, apijson.ReadLookup)
 	if err != nil {
 		return err
 	}
@@ -71,8 +71,8 @@ func (h *holding) httpLookup(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (t *transaction) lookup(tx *kv.Tx, s *api.Step, h *holding) (*api.LookupResponse, error) {
-	if s.Lookup.AsOf != 0 {
-		return nil, api.Errorf(api.Code_INVALID, "a lookup in a transaction takes no as_of")
+	if s.Lookup.AsOf != 0 || len(s.Lookup.Pending) > 0 {
+		return nil, api.Errorf(api.Code_INVALID, "a step's lookup takes no as_of and no pending writes")
 	}
 	if err := h.take(t.ctx, admission.Finishing, lookupCost, 0); err != nil {
 		return nil, err

@@ -7,11 +7,12 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ChangesRequest(_message.Message):
-    __slots__ = ["cursor", "follow", "part", "parts", "resolving", "since", "span", "stamp", "unproven", "until"]
+    __slots__ = ["cursor", "follow", "part", "parts", "relative", "resolving", "since", "span", "stamp", "unproven", "until"]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     FOLLOW_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
+    RELATIVE_FIELD_NUMBER: _ClassVar[int]
     RESOLVING_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
@@ -22,13 +23,14 @@ class ChangesRequest(_message.Message):
     follow: bool
     part: int
     parts: int
+    relative: bool
     resolving: int
     since: int
     span: KeySpan
     stamp: str
     unproven: bool
     until: int
-    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., since: _Optional[int] = ..., until: _Optional[int] = ..., follow: bool = ..., resolving: _Optional[int] = ..., cursor: _Optional[str] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., stamp: _Optional[str] = ..., unproven: bool = ...) -> None: ...
+    def __init__(self, span: _Optional[_Union[KeySpan, _Mapping]] = ..., since: _Optional[int] = ..., until: _Optional[int] = ..., follow: bool = ..., resolving: _Optional[int] = ..., cursor: _Optional[str] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., stamp: _Optional[str] = ..., unproven: bool = ..., relative: bool = ...) -> None: ...
 
 class ChangesResponse(_message.Message):
     __slots__ = ["cursor", "resolved", "resolving", "versions"]
@@ -145,6 +147,46 @@ class LockResponse(_message.Message):
     stamp: str
     def __init__(self, read_timestamp: _Optional[int] = ..., held: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ...) -> None: ...
 
+class LookupRequest(_message.Message):
+    __slots__ = ["after", "as_of", "at_least", "below", "equals", "for_txn", "index", "limit", "pending", "reverse", "stamp"]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    BELOW_FIELD_NUMBER: _ClassVar[int]
+    EQUALS_FIELD_NUMBER: _ClassVar[int]
+    FOR_TXN_FIELD_NUMBER: _ClassVar[int]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PENDING_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    after: str
+    as_of: int
+    at_least: str
+    below: str
+    equals: _containers.RepeatedScalarFieldContainer[str]
+    for_txn: bool
+    index: str
+    limit: int
+    pending: _containers.RepeatedCompositeFieldContainer[TxnRequest.Write]
+    reverse: bool
+    stamp: str
+    def __init__(self, index: _Optional[str] = ..., equals: _Optional[_Iterable[str]] = ..., at_least: _Optional[str] = ..., below: _Optional[str] = ..., as_of: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., after: _Optional[str] = ..., stamp: _Optional[str] = ..., for_txn: bool = ..., pending: _Optional[_Iterable[_Union[TxnRequest.Write, _Mapping]]] = ...) -> None: ...
+
+class LookupResponse(_message.Message):
+    __slots__ = ["next", "read", "read_timestamp", "rows", "stamp"]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    next: str
+    read: str
+    read_timestamp: int
+    rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
+    stamp: str
+    def __init__(self, rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., stamp: _Optional[str] = ..., next: _Optional[str] = ..., read: _Optional[str] = ...) -> None: ...
+
 class NowRequest(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
@@ -188,7 +230,7 @@ class ScanResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., cursor: _Optional[str] = ..., stamp: _Optional[str] = ...) -> None: ...
 
 class TxnRequest(_message.Message):
-    __slots__ = ["conditions", "gets", "id", "lock_owner", "read_keys", "read_spans", "read_timestamp", "stamp", "writes"]
+    __slots__ = ["conditions", "gets", "id", "lock_owner", "read_keys", "read_lookups", "read_spans", "read_timestamp", "stamp", "writes"]
     class Condition(_message.Message):
         __slots__ = ["absent", "key", "value"]
         ABSENT_FIELD_NUMBER: _ClassVar[int]
@@ -219,6 +261,7 @@ class TxnRequest(_message.Message):
     ID_FIELD_NUMBER: _ClassVar[int]
     LOCK_OWNER_FIELD_NUMBER: _ClassVar[int]
     READ_KEYS_FIELD_NUMBER: _ClassVar[int]
+    READ_LOOKUPS_FIELD_NUMBER: _ClassVar[int]
     READ_SPANS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -228,11 +271,12 @@ class TxnRequest(_message.Message):
     id: str
     lock_owner: LockOwner
     read_keys: _containers.RepeatedScalarFieldContainer[bytes]
+    read_lookups: _containers.RepeatedScalarFieldContainer[str]
     read_spans: _containers.RepeatedCompositeFieldContainer[KeySpan]
     read_timestamp: int
     stamp: str
     writes: _containers.RepeatedCompositeFieldContainer[TxnRequest.Write]
-    def __init__(self, id: _Optional[str] = ..., conditions: _Optional[_Iterable[_Union[TxnRequest.Condition, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[TxnRequest.Write, _Mapping]]] = ..., gets: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., lock_owner: _Optional[_Union[LockOwner, _Mapping]] = ..., stamp: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., conditions: _Optional[_Iterable[_Union[TxnRequest.Condition, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[TxnRequest.Write, _Mapping]]] = ..., gets: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., lock_owner: _Optional[_Union[LockOwner, _Mapping]] = ..., stamp: _Optional[str] = ..., read_lookups: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class TxnResponse(_message.Message):
     __slots__ = ["counters", "gets", "id", "stamp", "timestamp"]
