@@ -4,6 +4,7 @@ import { Bounds, type Bytes, checkFields, checkTimes, entryJson, type Json, type
 import type { Deadline } from "./deadline.js";
 import { hasCode, invalid, NoAnswer, passes, Unchecked, WaybillError } from "./error.js";
 import { Contention, newOwner, type Locks } from "./locks.js";
+import { lookupJson, type Where } from "./lookup.js";
 import { Snapshot } from "./read.js";
 import { Attempt, type Transaction } from "./transaction.js";
 import { type CallOptions, type ClientOptions, Transport } from "./transport.js";
@@ -82,6 +83,13 @@ export class Client {
     const { asOf, ...rest } = options;
     checkTimes(asOf);
     yield* new Snapshot(this.transport, asOf).scan(Bounds.of(span), rest);
+  }
+
+  /** Streams the rows that an index finds in one snapshot, in its order. */
+  async *lookup(where: Where, options: ReadOptions & ScanOptions = {}): AsyncGenerator<Row> {
+    checkFields("the options", options, "asOf", "limit", "reverse", "signal");
+    checkTimes(options.asOf);
+    for await (const { rows } of new Snapshot(this.transport, options.asOf).lookup(lookupJson(where, options), { signal: options.signal })) yield* rows;
   }
 
   /** Returns a time, and the cursor from which a span's changes go on after it. Scan as of that time afterwards, and not before. */

@@ -79,6 +79,19 @@ export class Snapshot {
     }
   }
 
+  /** Yields the pages of a lookup. Without `whole`, each has the timeout. */
+  async *lookup(first: Json, call: CallOptions, whole?: Deadline): AsyncGenerator<{ rows: Row[]; read?: string }> {
+    for (let request = first; ; ) {
+      const page = await this.transport.ask("/v1/lookup", { ...request, ...this.moment }, whole ?? this.transport.deadline(call));
+      this.note(page.read_timestamp, page.stamp);
+      const rows = (page.rows as Json[]).map((row) => rowOf(row));
+      const limit = request.limit === undefined ? undefined : (request.limit as number) - rows.length;
+      yield { rows, read: page.read as string | undefined };
+      if (!page.next || limit === 0) return;
+      request = { ...request, limit, after: page.next };
+    }
+  }
+
   /** Fixes the timestamp, and returns the cursor that a scan of some keys ends with. */
   async cursor(bounds: Bounds, call: CallOptions): Promise<string> {
     const deadline = this.transport.deadline(call);

@@ -41,7 +41,7 @@ func (h *holding) callOnce(ctx context.Context, call *api.Call) (*api.Answer, er
 		return h.stampedAnswer(ctx, call.Scan.Stamp, call.Scan.AsOf, func(ctx context.Context) (*api.Answer, error) { return h.page(ctx, call.Scan) })
 	case call.Lookup != nil:
 		resp, err := h.lookup(ctx, call.Lookup)
-		return &api.Answer{Lookup: resp}, err
+		return &api.Answer{Lookup: resp, Stamp: resp.GetStamp()}, err
 	case call.Count != nil:
 		rows, stamp, err := h.count(ctx, call.Count)
 		return &api.Answer{Count: rows, Stamp: stamp}, err

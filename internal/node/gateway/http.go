@@ -25,7 +25,7 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 	mux.Handle("/v1/get", s.beating(s.post((*holding).httpGet, maxBodyBytes)))
 	mux.Handle("/v1/count", s.beating(s.post((*holding).httpCount, briefBytes)))
 	mux.Handle("/v1/scan", s.beating(s.post((*holding).httpScan, briefBytes)))
-	mux.Handle("/v1/lookup", s.beating(s.post((*holding).httpLookup, briefBytes)))
+	mux.Handle("/v1/lookup", s.beating(s.post((*holding).httpLookup, maxBodyBytes)))
 	mux.Handle("/v1/changes", s.post((*holding).httpChanges, briefBytes))
 	mux.Handle("/v1/txn", s.beating(s.post((*holding).httpTxn, maxBodyBytes)))
 	mux.Handle("/v1/lock", s.beating(s.post((*holding).httpLock, maxBodyBytes)))

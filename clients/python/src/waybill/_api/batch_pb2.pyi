@@ -8,13 +8,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Answer(_message.Message):
-    __slots__ = ["again", "count", "cursor", "error", "hint", "id", "rest", "rows", "stamp", "status", "timestamp", "txn", "txn_id"]
+    __slots__ = ["again", "count", "cursor", "error", "hint", "id", "lookup", "rest", "rows", "stamp", "status", "timestamp", "txn", "txn_id"]
     AGAIN_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     HINT_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    LOOKUP_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -28,6 +29,7 @@ class Answer(_message.Message):
     error: _error_pb2.Error
     hint: Hint
     id: int
+    lookup: _kv_pb2.LookupResponse
     rest: _kv_pb2.KeySpan
     rows: _containers.RepeatedCompositeFieldContainer[_kv_pb2.KeyValue]
     stamp: str
@@ -35,7 +37,7 @@ class Answer(_message.Message):
     timestamp: int
     txn: _kv_pb2.TxnResponse
     txn_id: str
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ..., stamp: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ..., stamp: _Optional[str] = ..., lookup: _Optional[_Union[_kv_pb2.LookupResponse, _Mapping]] = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ["answers", "beat", "cluster", "given_up", "id_space", "last_piece", "node", "piece", "stamps"]
@@ -74,12 +76,14 @@ class Beat(_message.Message):
     def __init__(self, last_call: _Optional[int] = ..., receiving: bool = ..., cut_off: bool = ..., retired: bool = ..., transactions: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ["count", "cursor", "get", "hint", "id", "now", "scan", "status", "step", "timeout_ms", "txn"]
+    __slots__ = ["count", "cursor", "get", "hedge", "hint", "id", "lookup", "now", "scan", "status", "step", "timeout_ms", "txn"]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
+    HEDGE_FIELD_NUMBER: _ClassVar[int]
     HINT_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    LOOKUP_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
@@ -89,15 +93,17 @@ class Call(_message.Message):
     count: _kv_pb2.CountRequest
     cursor: CursorRequest
     get: _kv_pb2.GetRequest
+    hedge: bool
     hint: bool
     id: int
+    lookup: _kv_pb2.LookupRequest
     now: _kv_pb2.NowRequest
     scan: _kv_pb2.ScanRequest
     status: _kv_pb2.TxnStatusRequest
     step: Step
     timeout_ms: int
     txn: _kv_pb2.TxnRequest
-    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., hint: bool = ..., get: _Optional[_Union[_kv_pb2.GetRequest, _Mapping]] = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., count: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ..., txn: _Optional[_Union[_kv_pb2.TxnRequest, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusRequest, _Mapping]] = ..., now: _Optional[_Union[_kv_pb2.NowRequest, _Mapping]] = ..., cursor: _Optional[_Union[CursorRequest, _Mapping]] = ..., step: _Optional[_Union[Step, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., hint: bool = ..., hedge: bool = ..., get: _Optional[_Union[_kv_pb2.GetRequest, _Mapping]] = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., count: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ..., txn: _Optional[_Union[_kv_pb2.TxnRequest, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusRequest, _Mapping]] = ..., now: _Optional[_Union[_kv_pb2.NowRequest, _Mapping]] = ..., cursor: _Optional[_Union[CursorRequest, _Mapping]] = ..., step: _Optional[_Union[Step, _Mapping]] = ..., lookup: _Optional[_Union[_kv_pb2.LookupRequest, _Mapping]] = ...) -> None: ...
 
 class Calls(_message.Message):
     __slots__ = ["calls"]
@@ -124,11 +130,12 @@ class Hint(_message.Message):
     def __init__(self, span: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., node: _Optional[int] = ...) -> None: ...
 
 class Step(_message.Message):
-    __slots__ = ["abandon", "commit", "for_update", "keys", "name", "read_only", "scan", "transaction", "writes"]
+    __slots__ = ["abandon", "commit", "for_update", "keys", "lookup", "name", "read_only", "scan", "transaction", "writes"]
     ABANDON_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     FOR_UPDATE_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
+    LOOKUP_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     READ_ONLY_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
@@ -138,9 +145,10 @@ class Step(_message.Message):
     commit: bool
     for_update: bool
     keys: _containers.RepeatedScalarFieldContainer[bytes]
+    lookup: _kv_pb2.LookupRequest
     name: bytes
     read_only: bool
     scan: _kv_pb2.ScanRequest
     transaction: int
     writes: _containers.RepeatedCompositeFieldContainer[_kv_pb2.TxnRequest.Write]
-    def __init__(self, transaction: _Optional[int] = ..., read_only: bool = ..., writes: _Optional[_Iterable[_Union[_kv_pb2.TxnRequest.Write, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., for_update: bool = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., name: _Optional[bytes] = ..., commit: bool = ..., abandon: bool = ...) -> None: ...
+    def __init__(self, transaction: _Optional[int] = ..., read_only: bool = ..., writes: _Optional[_Iterable[_Union[_kv_pb2.TxnRequest.Write, _Mapping]]] = ..., keys: _Optional[_Iterable[bytes]] = ..., for_update: bool = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., name: _Optional[bytes] = ..., commit: bool = ..., abandon: bool = ..., lookup: _Optional[_Union[_kv_pb2.LookupRequest, _Mapping]] = ...) -> None: ...
