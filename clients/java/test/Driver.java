@@ -2,6 +2,7 @@ import io.github.tallowmere.waybill.Bytes;
 import io.github.tallowmere.waybill.Change;
 import io.github.tallowmere.waybill.Changes;
 import io.github.tallowmere.waybill.Client;
+import io.github.tallowmere.waybill.Lookup;
 import io.github.tallowmere.waybill.Outcome;
 import io.github.tallowmere.waybill.Reader;
 import io.github.tallowmere.waybill.Row;
@@ -133,6 +134,10 @@ public final class Driver {
         scan = a[2].equals("0") ? scan : scan.limit(Integer.parseInt(a[2]));
         db.scan(a[3].equals("reverse") ? scan.reverse() : scan).forEach(row -> say("item", List.of(row.key(), row.value(), row.timestamp())));
       }
+      case "lookup" -> {
+        Lookup lookup = lookup(a[0], a[1], a[3]).atLeast(Integer.parseInt(a[2]));
+        db.lookup(a[4].equals("reverse") ? lookup.reverse() : lookup).forEach(row -> say("item", List.of(row.key())));
+      }
       case "cursor" -> {
         Change.ResumePoint at = db.cursor(Span.prefix(unhex(a[0])));
         return List.of(at.cursor(), at.resolved());
@@ -201,6 +206,7 @@ public final class Driver {
       }
       case "lock" -> say("got", List.of(tx.getForUpdate(unhex(a[1])).map(Row::value)));
       case "scan" -> say("got", tx.scan(new Span(unhex(a[1]), unhex(a[2]))).stream().map(Row::key).toList());
+      case "lookup" -> say("got", tx.lookup(lookup(a[1], a[2], a[3])).stream().map(Row::key).toList());
       case "put" -> tx.put(unhex(a[1]), unhex(a[2]));
       case "delete" -> tx.delete(unhex(a[1]));
       case "adds" -> Collections.nCopies(Integer.parseInt(a[2]), unhex(a[1])).forEach(key -> tx.add(key, 1));
@@ -226,6 +232,11 @@ public final class Driver {
       case "get" -> tx.get(half);
       default -> tx.scan((Span) null);
     }
+  }
+
+  private static Lookup lookup(String index, String text, String limit) {
+    Lookup all = Lookup.where(index, unhex(text).toString());
+    return limit.equals("0") ? all : all.limit(Integer.parseInt(limit));
   }
 
   private static CompletableFuture<Void> readAndWrite(Transaction tx, String prefix, int rows) {

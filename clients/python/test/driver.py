@@ -105,6 +105,10 @@ class Talk:
                     db.scan(waybill.Span(unhex(start), unhex(end)), limit=int(limit) or None, reverse=order == "reverse")
                 ):
                     self.say("item", *row)
+            case "lookup", (index, text, at_least, limit, order):
+                where = waybill.Where(index, [unhex(text).decode()], at_least=int(at_least))
+                async for row in each(db.lookup(where, limit=int(limit) or None, reverse=order == "reverse")):
+                    self.say("item", row.key)
             case "cursor", (prefix,):
                 return list(await done(db.cursor(waybill.Span.prefix(unhex(prefix)))))
             case "changes", (prefix, cursor, wanted):
@@ -151,6 +155,9 @@ class Talk:
                 self.say("got", *(row and row.value for row in await done(tx.get_many(map(unhex, keys)))))
             case "scan", start, end:
                 self.say("got", *(row.key for row in await done(tx.scan(waybill.Span(unhex(start), unhex(end))))))
+            case "lookup", index, text, limit:
+                found = await done(tx.lookup(waybill.Where(index, [unhex(text).decode()]), limit=int(limit) or None))
+                self.say("got", *(row.key for row in found))
             case "put", key, value:
                 lent = bytearray(unhex(key)), bytearray(unhex(value))
                 tx.put(*lent)

@@ -2,6 +2,7 @@ import { base64, Bounds, type Bytes, checkFields, checkLimit, checkNoMore, entry
 import type { Deadline } from "./deadline.js";
 import { hasCode, invalid } from "./error.js";
 import type { Locks, Wanted } from "./locks.js";
+import { lookupJson, type Where } from "./lookup.js";
 import type { Snapshot } from "./read.js";
 
 /** One run of the function given to `Client.update`. It reads one snapshot, and sees its own writes. */
@@ -9,6 +10,8 @@ export interface Transaction {
   get(key: Bytes): Promise<Row | undefined>;
   /** A scan that reaches its limit has read only as far as its last row. */
   scan(span: Span, options?: ScanOptions): Promise<Row[]>;
+  /** A row that enters or leaves the result before the commit makes the transaction run again. */
+  lookup(where: Where, options?: ScanOptions): Promise<Row[]>;
   put(key: Bytes, value: Bytes): void;
   delete(key: Bytes): void;
 }
@@ -37,6 +40,10 @@ export class Attempt implements Transaction {
 
   scan(span: Span, options: ScanOptions = {}): Promise<Row[]> {
     return this.awaited(() => this.rows(span, options));
+  }
+
+  lookup(where: Where, options: ScanOptions = {}): Promise<Row[]> {
+    return this.awaited(() => this.found(where, options));
   }
 
   put(key: Bytes, value: Bytes, ...more: unknown[]): void {
@@ -114,10 +121,28 @@ export class Attempt implements Transaction {
     });
   }
 
+  /** The node lays the transaction's writes over the result, since only it knows their place in the index. */
+  private async found(where: Where, options: ScanOptions): Promise<Row[]> {
+    checkFields("the options", options, "limit", "reverse");
+    const request = { ...lookupJson(where, options), for_txn: true, pending: this.pending };
+    return this.read(undefined, async () => {
+      const all: Row[] = [];
+      for await (const { rows, read } of this.snapshot.lookup(request, {}, this.deadline)) {
+        all.push(...rows);
+        this.reads.push({ lookup: read });
+      }
+      return all;
+    });
+  }
+
+  private get pending(): Json[] {
+    return [...this.writes.values()].map((w) => ({ [w.value ? "put" : "delete"]: entryJson(w.key, w.value) }));
+  }
+
   /** Returns the request that commits the transaction, or nothing if it did nothing. */
   end(): Json | undefined {
     this.ended = true;
-    const then = [...this.writes.values()].map((w) => ({ [w.value ? "put" : "delete"]: entryJson(w.key, w.value) }));
+    const then = this.pending;
     // A copy, since a read that was not awaited may yet end, and every copy of a commit must be the same.
     if (this.reads.length > 0) return { then, reads: [...this.reads], ...this.readAt };
     return then.length > 0 ? { then } : undefined;

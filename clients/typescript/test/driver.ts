@@ -70,6 +70,11 @@ class Talk {
           this.say("item", row.keyBytes, row.valueBytes, 0);
         }
         return [];
+      case "lookup": {
+        const where = { index: a[0]!, equals: [`${unhex(a[1])}`], atLeast: +a[2]! };
+        for await (const row of db.lookup(where, { limit: +a[3]! || undefined, reverse: a[4] === "reverse", signal })) this.say("item", row.keyBytes);
+        return [];
+      }
       case "cursor": {
         const { cursor, asOf } = await db.cursor({ prefix: unhex(a[0]) });
         return [cursor, asOf];
@@ -123,6 +128,7 @@ class Talk {
     const [key, other, rows] = words;
     if (op === "get" || op === "lock") this.say("got", ...(await Promise.all(words.map((w) => lend(w, (k) => tx.get(k))))).map((row) => row?.valueBytes));
     else if (op === "scan") this.say("got", ...(await tx.scan({ from: unhex(key), to: unhex(other) })).map((row) => row.keyBytes));
+    else if (op === "lookup") this.say("got", ...(await tx.lookup({ index: key!, equals: [`${unhex(other)}`] }, { limit: +rows! || undefined })).map((row) => row.keyBytes));
     else if (op === "put") lend(key, (k) => lend(other, (value) => tx.put(k, value)));
     else if (op === "delete") lend(key, (k) => tx.delete(k));
     else if (op === "try") await this.step(tx, words).catch(() => this.say("got", "caught"));

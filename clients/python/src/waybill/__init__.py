@@ -4,6 +4,7 @@ from waybill._async import AsyncClient, AsyncTransaction
 from waybill._blocking import Client, Transaction
 from waybill._data import Absent, Add, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Version
 from waybill._errors import Code, WaybillError
+from waybill._lookup import Where
 
 __all__ = [
     "Absent",
@@ -24,4 +25,5 @@ __all__ = [
     "Transaction",
     "Version",
     "WaybillError",
+    "Where",
 ]

@@ -10,6 +10,7 @@ from waybill import _feed
 from waybill._base import BaseClient, BaseTransaction
 from waybill._calls import to_keys
 from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
+from waybill._lookup import Where, lookup_pages
 from waybill._transaction import Run, transact
 from waybill._waiting import OnLoop
 
@@ -39,6 +40,12 @@ class AsyncTransaction(BaseTransaction):
             async with self._turn:
                 return await self._run.scan(span, limit, reverse)
 
+    async def lookup(self, where: Where, *, limit: int | None = None, reverse: bool = False) -> list[Row]:
+        """A row that enters or leaves the result before the commit makes the transaction run again."""
+        with self._run.call():
+            async with self._turn:
+                return await self._run.lookup(where, limit, reverse)
+
 
 class AsyncClient(BaseClient):
     """A client for one cluster, which any number of tasks may share. Calls fail over between its nodes until their time is up."""
@@ -64,6 +71,15 @@ class AsyncClient(BaseClient):
     ) -> AsyncGenerator[Row, None]:
         """Yields the rows of one snapshot."""
         async with contextlib.aclosing(self._calls.pages(span, as_of, limit, reverse, timeout)) as pages:
+            async for page in pages:
+                for row in page:
+                    yield row
+
+    async def lookup(
+        self, where: Where, *, as_of: Time | None = None, limit: int | None = None, reverse: bool = False, timeout: float | None = None
+    ) -> AsyncGenerator[Row, None]:
+        """Yields the rows that an index finds in one snapshot, in its order."""
+        async with contextlib.aclosing(lookup_pages(self._calls, where, as_of, limit, reverse, timeout)) as pages:
             async for page in pages:
                 for row in page:
                     yield row

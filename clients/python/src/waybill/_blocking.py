@@ -9,6 +9,7 @@ from waybill import _feed
 from waybill._base import BaseClient, BaseTransaction
 from waybill._calls import to_keys
 from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
+from waybill._lookup import Where, lookup_pages
 from waybill._transaction import Run, transact
 from waybill._waiting import Blocking, finish, finish_each
 
@@ -37,6 +38,11 @@ class Transaction(BaseTransaction):
         with self._run.call(), self._turn:
             return finish(self._run.scan(span, limit, reverse))
 
+    def lookup(self, where: Where, *, limit: int | None = None, reverse: bool = False) -> list[Row]:
+        """A row that enters or leaves the result before the commit makes the transaction run again."""
+        with self._run.call(), self._turn:
+            return finish(self._run.lookup(where, limit, reverse))
+
 
 class Client(BaseClient):
     """A client for one cluster, which any number of threads may share. Calls fail over between its nodes until their time is up."""
@@ -62,6 +68,14 @@ class Client(BaseClient):
     ) -> Generator[Row, None, None]:
         """Yields the rows of one snapshot."""
         with contextlib.closing(finish_each(self._calls.pages(span, as_of, limit, reverse, timeout))) as pages:
+            for page in pages:
+                yield from page
+
+    def lookup(
+        self, where: Where, *, as_of: Time | None = None, limit: int | None = None, reverse: bool = False, timeout: float | None = None
+    ) -> Generator[Row, None, None]:
+        """Yields the rows that an index finds in one snapshot, in its order."""
+        with contextlib.closing(finish_each(lookup_pages(self._calls, where, as_of, limit, reverse, timeout))) as pages:
             for page in pages:
                 yield from page
 

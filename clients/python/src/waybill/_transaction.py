@@ -14,6 +14,7 @@ from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
 from waybill._calls import Calls, go_on, to_milliseconds
 from waybill._errors import Code, WaybillError, invalid, leaves_doubt, note_doubt, passes, unknown_outcome
+from waybill._lookup import Where, take_page, to_lookup
 from waybill._stream import Stream
 from waybill._waiting import Deadline, from_handler
 
@@ -130,7 +131,7 @@ class Run:
         self._txn_id = answer.txn_id or self._txn_id
         return answer
 
-    async def _read(self, step: batch_pb2.Step, key: bytes) -> batch_pb2.Answer:
+    async def _read(self, step: batch_pb2.Step, key: bytes | None) -> batch_pb2.Answer:
         with self.call():  # A failure must be noted before the next read has its turn.
             return await self._step(step, key)
 
@@ -146,6 +147,14 @@ class Run:
             rows += (data.Row(row.key, row.value, row.timestamp) for row in answer.rows)
             more = go_on(request, answer)
         return rows
+
+    async def lookup(self, where: Where, limit: int | None, reverse: bool) -> list[data.Row]:
+        request = to_lookup(where, limit, reverse)
+        rows: list[data.Row] = []
+        while True:
+            rows += take_page(request, await self._read(batch_pb2.Step(lookup=request), None))
+            if not request.after:
+                return rows
 
     async def commit(self, value: T) -> data.Committed[T]:
         if not self.end():

@@ -100,6 +100,26 @@ public class Reader {
     }, false);
   }
 
+  /** Streams the rows that an index finds in one snapshot, in its order. */
+  public final Stream<Row> lookup(Lookup lookup) {
+    return StreamSupport.stream(new Batches<Row>() {
+      private Kv.LookupRequest next = lookup.request;
+      private long at = asOf;
+      private final AtomicReference<String> snapshot = snapshot();
+
+      @Override
+      List<Row> nextBatch() {
+        if (next == null) {
+          return null;
+        }
+        Answer page = ask(snapshot, null, s -> Call.newBuilder().setLookup(next.toBuilder().setAsOf(at).setStamp(s)));
+        next = Lookup.after(next, page);
+        at = page.getLookup().getReadTimestamp();
+        return page.getLookup().getRowsList().stream().map(Row::of).toList();
+      }
+    }, false);
+  }
+
   /** Counts a span's rows on the nodes. */
   public final long count(Span span) {
     var request = Kv.CountRequest.newBuilder().setSpan(span.message()).setAsOf(asOf);

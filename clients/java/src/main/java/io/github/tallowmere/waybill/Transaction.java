@@ -84,6 +84,19 @@ public final class Transaction extends Writer<Transaction> {
     return rows;
   }
 
+  /** A row that enters or leaves the result before the commit makes the transaction run again. */
+  public List<Row> lookup(Lookup lookup) {
+    return call(() -> {
+      var rows = new ArrayList<Row>();
+      for (Kv.LookupRequest next = lookup.request; next != null; ) {
+        Answer page = step(Step.newBuilder().setLookup(next), null);
+        page.getLookup().getRowsList().forEach(row -> rows.add(Row.of(row)));
+        next = Lookup.after(next, page);
+      }
+      return rows;
+    });
+  }
+
   @Override
   Transaction write(Supplier<Kv.TxnRequest.Write.Builder> make) {
     return call(() -> {
