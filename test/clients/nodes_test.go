@@ -58,6 +58,27 @@ func deafNodes(s *stage) {
 	require.Equal(s, []uint64{number(at)}, s.versions("a"))
 }
 
+// Each node in turn holds its answers back, and the calls end long before the client would give it up.
+func lateReads(s *stage) {
+	s.store("a", marked)
+	s.client = s.driver.open(s.T, s.net.endpoints, patient/2, 2*patient, "")
+	s.awaitService()
+	for node := range s.net.endpoints {
+		back := make(chan struct{})
+		release := sync.OnceFunc(func() { close(back) })
+		defer release()
+		s.net.setFilter(func(l *link, request bool, _ []byte) bool {
+			if l.node == node && !request {
+				<-back
+			}
+			return true
+		})
+		require.Equal(s, marked, unhex(s.ok("get", s.key("a"), "-")[0]))
+		require.Len(s, s.ok("many", "-", s.key("a")), 1)
+		release()
+	}
+}
+
 // throttle has all connections share a slow link in one direction, and counts its bytes.
 func (n *network) throttle(requests bool, bytesPerSecond int) *atomic.Int64 {
 	var passed atomic.Int64

@@ -256,7 +256,7 @@ def unsettled() -> None:
     """Bug 1922: a commit's answer is lost, and the program is interrupted while the client asks for the outcome."""
     call = Stream.call
 
-    async def lose_the_commits_answer(stream: Stream, request: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
+    async def lose_the_commits_answer(stream: Stream, request: batch_pb2.Call, deadline: Deadline, *_: object) -> batch_pb2.Answer:
         if request.HasField("status"):
             raise KeyboardInterrupt
         answer = await call(stream, request, deadline)

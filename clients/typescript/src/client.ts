@@ -58,7 +58,7 @@ export class Client {
     checkFields("the options", options, "asOf", "signal");
     const { asOf, ...call } = options;
     checkTimes(asOf);
-    return new Snapshot(this.transport, asOf).get(key, this.transport.deadline(call));
+    return new Snapshot(this.transport, asOf, true).get(key, this.transport.deadline(call));
   }
 
   /** Reads up to 10,000 keys from one snapshot, and returns for each its row, or nothing if it is absent. */
@@ -66,7 +66,7 @@ export class Client {
     checkFields("the options", options, "asOf", "signal");
     const { asOf, ...call } = options;
     checkTimes(asOf);
-    return new Snapshot(this.transport, asOf).getMany(keys, this.transport.deadline(call));
+    return new Snapshot(this.transport, asOf, true).getMany(keys, this.transport.deadline(call));
   }
 
   /** Counts a span's rows on the nodes. */
@@ -82,7 +82,7 @@ export class Client {
     checkFields("the options", options, "asOf", "limit", "reverse", "signal");
     const { asOf, ...rest } = options;
     checkTimes(asOf);
-    yield* new Snapshot(this.transport, asOf).scan(Bounds.of(span), rest);
+    yield* new Snapshot(this.transport, asOf, true).scan(Bounds.of(span), rest);
   }
 
   /** Streams the rows that an index finds in one snapshot, in its order. */
@@ -156,7 +156,7 @@ export class Client {
   /** Says what became of a transaction. One that is `not_committed` may yet commit. */
   async txnStatus(id: string, options: CallOptions = {}): Promise<Outcome> {
     const deadline = this.transport.deadline(options);
-    return (await this.transport.ask("/v1/txn/status", { id }, deadline, await this.transport.idSpace(true, deadline))) as Outcome;
+    return (await this.transport.ask("/v1/txn/status", { id }, deadline, { idSpace: await this.transport.idSpace(true, deadline) })) as Outcome;
   }
 
   /** Runs the function and commits. An error that calls for another run is returned, not thrown. */
@@ -205,7 +205,7 @@ export class Client {
     const began = `${Date.now()}000000`;
     for (let doubt = false; ; ) {
       try {
-        return resultOf(await this.transport.send("/v1/txn", { id, ...request, lock_owner }, deadline, idSpace));
+        return resultOf(await this.transport.send("/v1/txn", { id, ...request, lock_owner }, deadline, { idSpace }));
       } catch (error) {
         const unchecked = doubt && error instanceof Unchecked;
         // Every other copy of the request gets these answers too, so they end any doubt.

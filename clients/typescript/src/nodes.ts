@@ -38,6 +38,19 @@ export class Nodes {
     return this.current;
   }
 
+  /** Returns the node for a hedge. */
+  other(slow: Node): Node | undefined {
+    const after = this.all.indexOf(slow) + 1;
+    const inTurn = [this.current, ...this.all.slice(after), ...this.all.slice(0, after)];
+    return inTurn.find((next) => next !== slow && next.lostAt === undefined && !next.stray && !next.old);
+  }
+
+  /** One node has answered a read before another, which was asked first. */
+  prefer(quick: Node, slow: Node): void {
+    slow.askedAt = undefined;
+    if (this.current === slow) this.current = quick;
+  }
+
   heard(node: Node, checksStamps: boolean): void {
     node.askedAt = node.lostAt = undefined;
     node.old = !checksStamps;

@@ -15,6 +15,8 @@ export class Snapshot {
   constructor(
     private readonly transport: Transport,
     public at?: Timestamp,
+    /** Set if the snapshot is for one call. */
+    private readonly alone = false,
   ) {
     this.ofPresent = at === undefined || undefined;
     this.stamp = transport.stamps.of(at);
@@ -37,7 +39,7 @@ export class Snapshot {
   }
 
   async get(key: Bytes, deadline: Deadline): Promise<Row | undefined> {
-    const answer = await this.transport.ask("/v1/get", { ...entryJson(key), ...this.moment }, deadline);
+    const answer = await this.transport.ask("/v1/get", { ...entryJson(key), ...this.moment }, deadline, { alone: this.alone });
     this.note(answer.read_timestamp, answer.stamp);
     return answer.error ? undefined : rowOf(answer);
   }
@@ -45,7 +47,7 @@ export class Snapshot {
   async getMany(keys: Bytes[], deadline: Deadline): Promise<(Row | undefined)[]> {
     if (!Array.isArray(keys)) throw invalid("the keys must be an array");
     if (keys.length === 0) return [];
-    const answer = await this.transport.ask("/v1/get", { keys: Array.from(keys, (key) => entryJson(key)), ...this.moment }, deadline);
+    const answer = await this.transport.ask("/v1/get", { keys: Array.from(keys, (key) => entryJson(key)), ...this.moment }, deadline, { alone: this.alone });
     this.note(answer.read_timestamp, answer.stamp);
     return rowsOf(answer.rows);
   }
@@ -57,7 +59,7 @@ export class Snapshot {
       let last: Uint8Array | undefined;
       try {
         const request = { ...rest.json(), ...this.moment, of_present: this.at ? this.ofPresent : undefined, limit, reverse };
-        for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline, whole !== undefined)) {
+        for await (const { line, headers } of this.transport.lines("/v1/scan", request, deadline, whole !== undefined, { alone: this.alone })) {
           this.note(line.read_timestamp ?? headers.get("Waybill-Read-Timestamp"), line.stamp ?? headers.get("Waybill-Stamp"));
           if (line.read_timestamp) continue;
           // A proxy has dropped the header. Nothing could be read on in the same snapshot, so start again at a known one.

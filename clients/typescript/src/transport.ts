@@ -2,6 +2,7 @@ import { clusterHeader, explain, findCluster, notANode, withAdvice } from "./clu
 import { checkFields, type Json } from "./data.js";
 import { Deadline, longestTimerMs } from "./deadline.js";
 import { type ErrorFields, invalid, isCode, NoAnswer, passes, Unchecked, WaybillError } from "./error.js";
+import { Hedger } from "./hedger.js";
 import { type Node, Nodes } from "./nodes.js";
 import { Stamps } from "./stamps.js";
 import { type ConnectingInit, fetchWithCerts } from "./tls.js";
@@ -40,6 +41,13 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
+/** What a request has besides its body. */
+export interface Manner {
+  idSpace?: string;
+  /** It is a read from whose time nothing goes on, so it may be hedged, and a follower may answer it. */
+  alone?: boolean;
+}
+
 export interface Line {
   line: Json;
   headers: Headers;
@@ -49,6 +57,7 @@ export interface Line {
 export class Transport {
   readonly stamps = new Stamps();
   private readonly nodes: Nodes;
+  private readonly hedger: Hedger;
   private readonly fetch: typeof fetch;
   private readonly handshakes?: Turns;
   private readonly timeoutMs: number;
@@ -76,6 +85,7 @@ export class Transport {
     const send = certsDir === undefined ? options.fetch : fetchWithCerts(certsDir);
     this.fetch = async (url, init) => this.note(await (send ?? fetch)(url, init));
     this.nodes = new Nodes(urls, this.fetch);
+    this.hedger = new Hedger(this.nodes);
     this.handshakes = certsDir === undefined ? undefined : new Turns(handshakesAtOnce);
     [this.cluster, this.timeoutMs, this.nodeTimeoutMs] = [cluster?.toLowerCase(), timeoutMs, nodeTimeoutMs];
   }
@@ -99,10 +109,10 @@ export class Transport {
   }
 
   /** Makes a request that changes nothing, as often as it takes. */
-  async ask(path: string, body: Json, deadline: Deadline, idSpace?: string): Promise<Json> {
+  async ask(path: string, body: Json, deadline: Deadline, manner?: Manner): Promise<Json> {
     for (;;) {
       try {
-        return await this.send(path, body, deadline, idSpace);
+        return await this.send(path, body, deadline, manner);
       } catch (error) {
         await deadline.retryAfter(error);
       }
@@ -110,21 +120,22 @@ export class Transport {
   }
 
   /** Makes a request once. */
-  async send(path: string, body: Json, deadline: Deadline, idSpace?: string): Promise<Json> {
+  async send(path: string, body: Json, deadline: Deadline, manner?: Manner): Promise<Json> {
     // Reading to the end keeps the connection for the next request.
     let answer: Json | undefined;
-    for await (const { line } of this.exchange(path, body, deadline, () => deadline.leftMs, idSpace)) answer = line;
+    for await (const { line } of this.exchange(path, body, deadline, () => deadline.leftMs, manner)) answer = line;
     if (!answer) throw new NoAnswer("the answer was empty");
     return answer;
   }
 
   /** Makes a request once, and yields the answer's lines. Unless the deadline is for the whole, each has what is left of it now. */
-  lines(path: string, body: Json, deadline: Deadline, whole = false): AsyncGenerator<Line> {
+  lines(path: string, body: Json, deadline: Deadline, whole = false, manner?: Manner): AsyncGenerator<Line> {
     const eachMs = deadline.leftMs;
-    return this.exchange(path, body, deadline, (beating) => (whole || beating ? deadline.leftMs : eachMs));
+    return this.exchange(path, body, deadline, (beating) => (whole || beating ? deadline.leftMs : eachMs), manner);
   }
 
-  private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: (beating: boolean) => number, idSpace?: string): AsyncGenerator<Line> {
+  private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: (beating: boolean) => number, manner: Manner = {}): AsyncGenerator<Line> {
+    const { idSpace, alone } = manner;
     const { signal, graceMs } = deadline;
     const body = JSON.stringify(json);
     deadline.check();
@@ -151,6 +162,7 @@ export class Transport {
           "Content-Type": "application/json",
           "Waybill-Beats": "1",
           ...(expected && { [clusterHeader]: expected }),
+          ...(alone && { "Waybill-Any-Time": "1" }),
           ...(idSpace && { [idSpaceHeader]: idSpace }),
           ...(this.mostGivenUp > 0 && { [givenUpHeader]: String(this.mostGivenUp) }),
         },
@@ -160,7 +172,10 @@ export class Transport {
         ...(endHandshake && { onConnect: () => ((sent = true), endHandshake!()) }),
       };
       [node, sent, waitingSince] = [this.nodes.pick(), !endHandshake, performance.now()];
-      const response = await within(this.fetch(new URL(path, node.url), init));
+      const first = this.fetch(new URL(path, node.url), init);
+      let response: Response;
+      if (alone && this.nodes.all.length > 1) [node, response] = await within(this.hedger.race(node, first, (to) => this.hedge(new URL(path, to.url), init)));
+      else response = await within(first);
       reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       if (response.headers.has(clusterHeader)) this.nodes.heard(node, response.headers.has(stampsHeader));
       this.checkCluster(node, expected, response);
@@ -186,6 +201,12 @@ export class Transport {
       reader?.cancel().catch(() => {});
       stop.abort();
     }
+  }
+
+  private async hedge(url: URL, init: ConnectingInit): Promise<Response> {
+    const onConnect = await this.handshakes?.take(longestTimerMs, init.signal!);
+    const own: ConnectingInit = { ...init, ...(onConnect && { onConnect }) };
+    return this.fetch(url, own).finally(onConnect);
   }
 
   private async find({ leftMs, signal }: Deadline): Promise<void> {

@@ -13,6 +13,7 @@ from waybill import _data as data
 from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
 from waybill._errors import Code, WaybillError, invalid, leaves_doubt, note_doubt, passes, unknown_outcome
+from waybill._hedger import Hedger
 from waybill._nodes import Nodes
 from waybill._stamps import Stamps
 from waybill._stream import Stream
@@ -77,6 +78,7 @@ class Calls:
         self.waiter, self._timeout, self.node_timeout = waiter, _checked(timeout), node_timeout
         self.nodes = Nodes(addresses, cluster, None if certs_dir is None else Path(certs_dir), node_timeout)
         self.stamps = Stamps()
+        self._hedger = Hedger(self.nodes.other)
 
     def deadline(self, timeout: float | None) -> Deadline:
         return Deadline(self.waiter, self._timeout if timeout is None else _checked(timeout, -math.inf), self.node_timeout)
@@ -84,7 +86,8 @@ class Calls:
     async def send(self, stream: Stream, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
         self.nodes.check_open()
         call.hint = self.nodes.several
-        answer = await stream.call(call, deadline)
+        hedged = call.hint and (call.HasField("get") or (call.HasField("scan") and not (call.scan.of_present and call.scan.as_of)))
+        answer = await stream.call(call, deadline, self._hedger if hedged else None)
         if answer.HasField("hint"):
             self.nodes.hints.learn(answer.hint)
         return answer

@@ -120,6 +120,12 @@ class Nodes:
             self._usual = chosen
         return chosen
 
+    def other(self, slow: Stream) -> Stream | None:
+        """Returns the stream for a hedge. A node that checks stamps also knows of those."""
+        streams = [s for endpoint in self._endpoints if (s := endpoint.current()) and s.node != slow.node]
+        fit = [s for s in streams if s.fit and s.checks_stamps and s.cluster == self._cluster]
+        return random.choice([s for s in fit if s.trusted] or fit) if fit else None
+
     def id_space(self, own: bool) -> str:
         """Says where a transaction's ID counts. For one of the program's own that never changes, or a repeat could apply again."""
         spaces = [s.id_space for s in self._usable()]

@@ -7,12 +7,13 @@ import time
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
-from typing import cast
+from typing import Protocol, cast
 
 import grpc
 
 from waybill._api import batch_pb2, kv_pb2
 from waybill._errors import Code, WaybillError, from_grpc, from_node, invalid, no_answer
+from waybill._hedger import Hedger
 from waybill._tls import Tunnel
 from waybill._waiting import Deadline, Slot
 
@@ -25,6 +26,11 @@ _OPTIONS = [("grpc.max_receive_message_length", 128 << 20), ("grpc.use_local_sub
 _QUIET = 1.0
 # How long a node that has failed a call comes after those that have not.
 _GRUDGE = 10.0
+
+
+class Taker(Protocol):
+    def fill(self, value: batch_pb2.Answer) -> None:
+        """Takes a call's answer, which has no id if the stream has ended."""
 
 
 class History:
@@ -56,8 +62,8 @@ class Stream:
         self._lock = threading.RLock()
         self._unsent: queue.SimpleQueue[batch_pb2.Call | None] = queue.SimpleQueue()
         # Each with how long its call lets the node be silent.
-        self._pending: dict[int, tuple[Slot[batch_pb2.Answer], float]] = {}
-        self._last_id = 0
+        self._pending: dict[int, tuple[Taker, float]] = {}
+        self._last_id = self._outrun_call = 0
         self._quiet, self._let_down = 0.0, -math.inf
         self._tunnel = None if certs_dir is None else Tunnel(address, certs_dir, self.close)
         self._channel = grpc.insecure_channel(self._tunnel.target if self._tunnel else address, _OPTIONS)
@@ -71,7 +77,20 @@ class Stream:
 
     @property
     def trusted(self) -> bool:
-        return self.fit and time.monotonic() - self._let_down > _GRUDGE
+        return self.fit and not self.outrun and time.monotonic() - self._let_down > _GRUDGE
+
+    @property
+    def outrun(self) -> bool:
+        """Says that the node has yet to answer a read that another has."""
+        return self._outrun_call in self._pending
+
+    def note_outrun(self, call_id: int) -> None:
+        self._outrun_call = call_id
+
+    def forget(self, call_id: int) -> None:
+        """Stops waiting for an answer, unless that is to show when the node is back."""
+        if call_id != self._outrun_call:
+            self._pending.pop(call_id, None)
 
     @property
     def idle(self) -> bool:
@@ -158,7 +177,7 @@ class Stream:
         """Waits until a closed stream has left gRPC."""
         self._reader.join()
 
-    def send(self, call: batch_pb2.Call, waiting: tuple[Slot[batch_pb2.Answer], float] | None = None) -> bool:
+    def send(self, call: batch_pb2.Call, waiting: tuple[Taker, float] | None = None) -> bool:
         """Gives the call its id, and queues it unless the stream has ended."""
         with self._lock:
             if self.failure:
@@ -169,15 +188,15 @@ class Stream:
             self._unsent.put(call)
         return True
 
-    async def call(self, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer:
+    async def call(self, call: batch_pb2.Call, deadline: Deadline, hedger: Hedger | None = None) -> batch_pb2.Answer:
         """Makes a call once, and waits for as long as the stream lasts. That keeps the call, so it must not change afterwards."""
-        answer = await self._exchange(call, deadline)
+        answer = await self._exchange(call, deadline, hedger)
         if isinstance(answer, WaybillError):
             deadline.failure = answer
             raise answer
         return answer
 
-    async def _exchange(self, call: batch_pb2.Call, deadline: Deadline) -> batch_pb2.Answer | WaybillError:
+    async def _exchange(self, call: batch_pb2.Call, deadline: Deadline, hedger: Hedger | None) -> batch_pb2.Answer | WaybillError:
         if (size := call.ByteSize()) > _CALL_ROWS and (size > _CALL_BYTES or _rows(call) > _CALL_ROWS):
             return invalid(f"the call is over the limit of 16 MiB, or of {_CALL_ROWS} rows; split it, or use an import")
         if not deadline.left():
@@ -186,9 +205,9 @@ class Stream:
         try:
             if not self.send(call, (slot, deadline.patience())):
                 return WaybillError(Code.UNAVAILABLE, f"the connection to {self.address} has ended")
-            answer = await slot.take(deadline.left())
+            answer = await (hedger.wait(self, call, slot, deadline) if hedger else slot.take(deadline.left()))
         finally:
-            self._pending.pop(call.id, None)
+            self.forget(call.id)
         if answer is None:
             self.let_down()
             return no_answer(f"no answer from {self.address} in time" + (": it is cut off from its cluster" if self.beat.cut_off else ""))

@@ -27,7 +27,7 @@ _MOST_GRACE = 30.0
 
 
 class Bell(Protocol):
-    """Wakes one caller, once."""
+    """Wakes one caller."""
 
     def ring(self) -> None:
         """Any thread may call this."""
@@ -107,6 +107,7 @@ class OnLoop:
             await self._rung.wait()
         finally:
             timer.cancel()
+            self._rung.clear()
 
 
 class Slot(Generic[T]):

@@ -76,6 +76,7 @@ final class Connection extends ClientCall.Listener<Answers> {
   private final Map<Long, Sent> pending = new ConcurrentHashMap<>();
   private ByteString pieces = ByteString.EMPTY;
   private volatile long lastId;
+  private volatile long outrunCall;
   private volatile long quiet;
   private volatile long letDown = System.nanoTime() - GRUDGE;
 
@@ -128,7 +129,16 @@ final class Connection extends ClientCall.Listener<Answers> {
   }
 
   boolean trusted() {
-    return fit() && System.nanoTime() - letDown >= GRUDGE;
+    return fit() && !outrun() && System.nanoTime() - letDown >= GRUDGE;
+  }
+
+  /** Says that the node has yet to answer a read that another has. */
+  boolean outrun() {
+    return outrunCall != 0 && pending.containsKey(outrunCall);
+  }
+
+  void noteOutrun(Sent sent) {
+    outrunCall = sent.id();
   }
 
   boolean idle() {
@@ -282,7 +292,9 @@ final class Connection extends ClientCall.Listener<Answers> {
       letDown();
       throw WaybillException.noAnswer("no answer from " + address + " in time" + (beat.getCutOff() ? ": it is cut off from its cluster" : ""));
     } finally {
-      pending.remove(sent.id());
+      if (sent.id() != outrunCall) { // That one's answer shows when the node is back.
+        pending.remove(sent.id());
+      }
     }
   }
 }

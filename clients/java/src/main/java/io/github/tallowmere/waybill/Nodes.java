@@ -34,6 +34,7 @@ final class Nodes {
   final Stamps stamps = new Stamps();
   private final List<Endpoint> endpoints;
   private final Hints hints = new Hints();
+  private final Hedger hedger = new Hedger(this::other);
   private final Map<Integer, Connection> byNode = new ConcurrentHashMap<>();
   /** For each cluster, the most stores that any node has said to be given up. */
   private final Map<String, Integer> givenUp = new ConcurrentHashMap<>();
@@ -113,6 +114,14 @@ final class Nodes {
       usual = chosen;
     }
     return chosen;
+  }
+
+  /** Returns the connection for a hedge, or null. A node that checks stamps also knows of those. */
+  private Connection other(Connection slow) {
+    var fit = new ArrayList<>(endpoints.stream().map(Endpoint::current)
+        .filter(c -> c != null && c.node != slow.node && c.fit() && c.checksStamps && c.cluster.equals(cluster)).toList());
+    Collections.shuffle(fit, ThreadLocalRandom.current());
+    return fit.stream().max(Comparator.comparing(Connection::trusted)).orElse(null);
   }
 
   private static boolean serves(Connection connection, String idSpace) {
@@ -206,7 +215,11 @@ final class Nodes {
       try {
         boolean ownId = call.hasStatus() && !call.getStatus().getId().startsWith(GENERATED);
         connection = pick(key, connection, ownId ? idSpace(true) : "", stamp);
-        return await(send(connection, call, deadline), deadline);
+        Connection.Sent sent = send(connection, call, deadline);
+        if (endpoints.size() > 1 && (call.hasGet() || call.hasScan() && !(call.getScan().getOfPresent() && call.getScan().getAsOf() != 0))) {
+          hedger.watch(sent, call, deadline);
+        }
+        return await(sent, deadline);
       } catch (WaybillException failure) {
         if (!failure.passes() || !deadline.backOff()) {
           throw failure;
