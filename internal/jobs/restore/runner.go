@@ -83,6 +83,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 				return nil, err
 			}
 		}
+		if run.target().Covers(keys.Users) && !run.req.ReplaceSpan { // A live cluster keeps to its own indexes.
+			if err := r.Indexes.Restore(ctx, h, run.saved.Setup.GetIndexes()); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return result.MarshalVT()
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/index"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -54,6 +55,8 @@ type Config struct {
 	Blobs    blob.Opener
 	Limits   Limits
 	Spool    *spool.Spool
+	// Indexes may be nil.
+	Indexes *index.Service
 	// SheetBytes, if set, returns the size of sheet that suits the node's store.
 	SheetBytes func() int
 	// Has reports whether all members understand a feature.
