@@ -119,6 +119,9 @@ func (f *File) optional(column int, v parquet.Value) {
 }
 
 func (f *File) endBatch() error {
+	if len(f.batch[0]) == 0 {
+		return nil // The library would make an invalid pointer from an empty slice.
+	}
 	for i, column := range f.writer.ColumnWriters() {
 		if _, err := column.WriteRowValues(f.batch[i]); err != nil {
 			return err
