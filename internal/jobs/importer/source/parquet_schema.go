@@ -93,6 +93,9 @@ func (s *schemaReader) read(parent *column) (*column, error) {
 		c.findShape(e)
 	case e.Type.Valid:
 		c.scalar, s.leaves = scalarOf(e), s.leaves+1
+		if !fits(e) {
+			c.unknown = "of a type that contradicts how it is stored"
+		}
 	default:
 		c.unknown = "a group with no fields"
 	}

@@ -36,6 +36,29 @@ func quoted(text func([]byte, parquet.Value) []byte) *scalar {
 	return &scalar{literal(text).text, func(to []byte, v parquet.Value) ([]byte, error) { return append(text(append(to, '"'), v), '"'), nil }}
 }
 
+// fits reports whether an element's annotation suits the type in which its values are stored.
+func fits(e *format.SchemaElement) bool {
+	stored := e.Type.V
+	integer, fixed := stored == format.Int32 || stored == format.Int64, stored == format.FixedLenByteArray
+	switch logicalTypeOf(e).(type) {
+	case *format.StringType, *format.EnumType, *format.JsonType:
+		return stored == format.ByteArray || fixed
+	case *format.DecimalType:
+		return integer || stored == format.ByteArray || fixed
+	case *format.DateType, *format.TimeType, *format.IntType:
+		return integer
+	case *format.TimestampType:
+		return stored == format.Int64
+	case *format.UUIDType, *format.Float16Type:
+		return fixed
+	}
+	return fixed || !isInterval(e)
+}
+
+func isInterval(e *format.SchemaElement) bool {
+	return e.ConvertedType.Valid && e.ConvertedType.V == deprecated.Interval
+}
+
 func scalarOf(e *format.SchemaElement) *scalar {
 	switch t := logicalTypeOf(e).(type) {
 	case *format.StringType, *format.EnumType:
@@ -59,7 +82,7 @@ func scalarOf(e *format.SchemaElement) *scalar {
 			return literal(appendUnsigned)
 		}
 	}
-	if e.ConvertedType.Valid && e.ConvertedType.V == deprecated.Interval {
+	if isInterval(e) {
 		return literal(appendInterval)
 	}
 	switch e.Type.V {
