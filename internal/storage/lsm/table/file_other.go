@@ -13,3 +13,5 @@ func startRead(uintptr, int64, int64) bool { return false }
 func uncache(uintptr, int64, int64) {}
 
 func holdThread(d time.Duration) { time.Sleep(d) }
+
+func skipAccessTimes(uintptr) {}
