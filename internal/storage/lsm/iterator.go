@@ -45,6 +45,8 @@ type Iterator struct {
 
 	// lookup is what a Find has yet to search.
 	lookup lookup
+	// touched keeps the compiler from dropping reads whose purpose is to fetch memory.
+	touched byte
 
 	// The sources are kept for the next use. So many of each are in use.
 	buffers               []*buffer.Iterator
@@ -172,6 +174,18 @@ func (it *Iterator) SeekLT(key []byte) bool {
 		it.moved(&it.inputs[i], it.inputs[i].SeekLT(key))
 	}
 	return it.choose(-1)
+}
+
+// prefetch has the first seek wait for all runs' indexes at once, and not for one after another.
+func (it *Iterator) prefetch(key []byte) {
+	if it.key != nil || it.usedRuns < 2 {
+		return
+	}
+	for _, over := range it.runs[:it.usedRuns] {
+		if i := over.run.from(key); i < len(over.run.slices) {
+			it.touched += over.run.slices[i].file.TouchIndex(key)
+		}
+	}
 }
 
 // Next moves to the following key. It may follow only SeekGE or itself.

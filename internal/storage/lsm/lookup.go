@@ -24,7 +24,7 @@ func (v View) Find(key []byte, likely bool) *Iterator {
 	it := iterators.Get().(*Iterator)
 	l, runs := &it.lookup, v.state.used
 	it.key, l.hash, l.brief = key, entry.Hash(key), v.Brief
-	v.Prefetch(key)
+	v.state.active.PrefetchFilter(l.hash)
 	for i, lowest := 0, v.state.lowestUsed(); i < len(runs); i++ {
 		if v.passes(i) {
 			continue
@@ -38,8 +38,10 @@ func (v View) Find(key []byte, likely bool) *Iterator {
 			}
 		case i == lowest && likely:
 			l.slices, l.unfiltered = append(l.slices, s), s
+			it.touched += s.file.TouchIndex(key)
 		default:
 			l.slices = append(l.slices, s)
+			it.touched += s.file.TouchFilter(l.hash)
 		}
 	}
 	it.findInBuffer(v.state.active, v.end)

@@ -179,17 +179,15 @@ func (n *newestCache) fetch(hashes ...uint64) {
 }
 
 // fetchEntries follows fetch. It looks at the buckets with no lock, which at worst fetches the wrong memory.
-// It returns a bit for each key that seems to be cached.
-func (n *newestCache) fetchEntries(hashes []uint64) (cached uint32) {
+func (n *newestCache) fetchEntries(hashes []uint64) {
 	const entryBytes = 320
 	starts, buckets := make([]uint64, 0, fetchedAtOnce), n.buckets.Load()
-	for i, hash := range hashes {
+	for _, hash := range hashes {
 		bucket, indexBytes := n.bucketAt(hash, buckets), buckets*bucketBytes
 		for at := bucket; at < bucket+bucketBytes; at += slotBytes {
 			if packed := binary.LittleEndian.Uint64(n.memory[at:]); (packed^hash)<<(64-tagBits) == 0 {
 				ring := n.shardOf(hash)*indexBytes*indexShare + indexBytes
 				starts = append(starts, ring+packed>>tagBits%(indexBytes*(indexShare-1)))
-				cached |= 1 << i
 				break
 			}
 		}
@@ -197,7 +195,6 @@ func (n *newestCache) fetchEntries(hashes []uint64) (cached uint32) {
 	for _, start := range starts {
 		prefetch.Slice(n.memory[start:min(start+entryBytes, uint64(len(n.memory)))])
 	}
-	return cached
 }
 
 func (n *newestCache) lock(hash uint64) *newestShard {

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -57,36 +55,8 @@ func (e *Engine) Prefetch(keys [][]byte) {
 			hashes[i] = e.newest.hash(key)
 		}
 		e.newest.fetch(hashes[:len(group)]...)
-		if cached := e.newest.fetchEntries(hashes[:len(group)]); bits.OnesCount32(cached)+2 <= len(group) {
-			e.prefetchMisses(group, cached)
-		}
+		e.newest.fetchEntries(hashes[:len(group)])
 	}
-}
-
-// missList is the stored keys of some gets.
-type missList struct {
-	keys   [fetchedAtOnce][]byte
-	stored []byte
-}
-
-var missLists = sync.Pool{New: func() any { return new(missList) }}
-
-// prefetchMisses goes the way through the tree for the keys whose bits are not set.
-func (e *Engine) prefetchMisses(keys [][]byte, cached uint32) {
-	const longestKey = 256
-	list := missLists.Get().(*missList)
-	defer missLists.Put(list)
-	missed, stored := list.keys[:0], list.stored[:0]
-	for i, key := range keys {
-		if start := len(stored); cached>>i&1 == 0 && len(key) <= longestKey {
-			stored = appendVersionKey(stored, key)
-			missed = append(missed, stored[start:])
-		}
-	}
-	list.stored = stored
-	view := e.db.Pin()
-	defer view.Close()
-	view.Prefetch(missed...)
 }
 
 func (e *Engine) get(key, buffer []byte, at hlc.Timestamp, outcomes Outcomes, brief bool) (rows.Entry, error) {

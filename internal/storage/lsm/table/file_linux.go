@@ -27,13 +27,6 @@ func isCached(fd uintptr, offset, length int64) bool {
 	return err == nil && int64(found.Cache) > (offset+length-1)/page-offset/page
 }
 
-// skipAccessTimes spares each read a look at the file's times, which is a tenth of its cost. Only the file's owner may.
-func skipAccessTimes(fd uintptr) {
-	if flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0); err == nil {
-		_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_NOATIME)
-	}
-}
-
 func startRead(fd uintptr, offset, length int64) bool {
 	return unix.Fadvise(int(fd), offset, length, unix.FADV_WILLNEED) == nil
 }

@@ -13,5 +13,3 @@ func startRead(uintptr, int64, int64) bool { return false }
 func uncache(uintptr, int64, int64) {}
 
 func holdThread(d time.Duration) { time.Sleep(d) }
-
-func skipAccessTimes(uintptr) {}

@@ -55,14 +55,9 @@ func FolderOf(s span.Span) []byte {
 	return s.Start[:end]
 }
 
-// ListsFolders reports whether the filter has those.
-func (t *Table) ListsFolders() bool {
-	return t.filterPage(t.FilterPages).offset+int64(len(foldersMark)+footerBytes) == t.FileBytes
-}
-
 // LacksFolder reports true only if the table has no key in the folder with that entry.Hash.
 func (t *Table) LacksFolder(hash uint64, brief bool) bool {
-	if !t.ListsFolders() {
+	if t.filterPage(t.FilterPages).offset+int64(len(foldersMark)+footerBytes) != t.FileBytes {
 		return false
 	}
 	may, err := t.MayHold(hash, brief)

@@ -135,6 +135,30 @@ func (t *Table) MayHold(hash uint64, brief bool) (bool, error) {
 	return page.mayHold(hash), nil
 }
 
+// TouchFilter starts to fetch from memory what MayHold would read, and returns a byte of it. Several tables' fetches
+// overlap if nothing depends on those bytes.
+func (t *Table) TouchFilter(hash uint64) byte {
+	if r := t.root.Load(); r != nil {
+		if page := r.filter[pageOf(hash, int64(len(r.filter)))].page.Load(); page != nil {
+			line, _ := page.line(hash)
+			return line[0]
+		}
+	}
+	return 0
+}
+
+// TouchIndex is TouchFilter for the page of the index that a seek to key would read.
+func (t *Table) TouchIndex(key []byte) byte {
+	if r := t.root.Load(); r != nil {
+		if i := r.current.search(key, entry.Latest); i < len(r.current.pages) {
+			if page := r.current.pages[i].page.Load(); page != nil {
+				return byte(len(page.prefix)) + page.shortPrefix[0] + byte(page.shortSummary[0]+page.shortSummary[8]+page.shortSummary[15])
+			}
+		}
+	}
+	return 0
+}
+
 func (t *Table) filterPage(i int64) extent {
 	const stored = filterPageBytes + checksumBytes
 	return extent{t.DataBytes + i*stored, stored}
