@@ -1,9 +1,15 @@
 package mvcc
 
 import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
@@ -120,4 +126,40 @@ func TestASmallReplicaTakesItsSeparateRowsAlong(t *testing.T) {
 	require.NoError(t, e.Remove(everything))
 	require.NoError(t, e.db.Compact())
 	require.Zero(t, e.Metrics().TableBytes)
+}
+
+// Each import replaces all rows, in two tables. Its commit may be seen before the second has come, as by another range.
+func TestGetsBesideReleasesSeeEveryCommitThatTheyKnowOf(t *testing.T) {
+	const imports = 60
+	e, keys := open(t), [2]string{"a", "b"}
+	var committed [len(keys)]atomic.Uint64
+	var readers errgroup.Group
+	for reader := range 4 {
+		readers.Go(func() error {
+			for i := reader % len(keys); ; runtime.Gosched() {
+				known := committed[i].Load()
+				v, err := e.Get([]byte(keys[i]), hlc.Max, func(id uint64) hlc.Timestamp {
+					if id > known {
+						return 0
+					}
+					return 2*id + 1
+				})
+				if err == nil && v.Import != known {
+					err = fmt.Errorf("a get that knew of import %d saw %d", known, v.Import)
+				}
+				if err != nil || known == imports {
+					return err
+				}
+			}
+		})
+	}
+	for id := uint64(1); id <= imports; id++ {
+		for i, key := range keys {
+			table, err := e.SeparateTable(blockOf(key), 2*id, id)
+			assert.NoError(t, cmp.Or(err, e.IngestSeparate(table, "", span.Key([]byte(key)), id)))
+			runtime.Gosched()
+			committed[i].Store(id)
+		}
+	}
+	require.NoError(t, readers.Wait())
 }
