@@ -76,10 +76,17 @@ func RowOf(entry []byte) []byte {
 	return slices.Concat(keys.Users.Start, prefix, rest[1:])
 }
 
-// isObject asks the standard library, whose check needs no stack for deep nesting.
+// isObject leaves a long value to the standard library, whose check is slower but needs no stack for deep nesting.
 func isObject(value []byte) bool {
-	text := bytes.TrimLeft(value, " \t\r\n")
-	return len(text) > 0 && text[0] == '{' && json.Valid(text)
+	const shallowBytes = 10_000
+	switch text := bytes.TrimLeft(value, " \t\r\n"); {
+	case len(text) == 0 || text[0] != '{':
+		return false
+	case len(text) <= shallowBytes:
+		return gjson.ValidBytes(text)
+	default:
+		return json.Valid(text)
+	}
 }
 
 func isScalar(v gjson.Result) bool { return v.Type != gjson.Null && v.Type != gjson.JSON }

@@ -3,6 +3,7 @@ package indexing
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"math/big"
 	"strings"
 	"testing"
@@ -99,6 +100,14 @@ func TestWhichValuesHaveAnEntry(t *testing.T) {
 	outside, err := Append(nil, x, keys.User([]byte("q/1")), []byte(`{"to":{"depot":1}}`))
 	require.NoError(t, err)
 	require.Nil(t, outside)
+}
+
+func TestOnlyValidJSONIsAnObject(t *testing.T) {
+	pieces := rapid.SampledFrom([]string{"{", "}", "[", "]", `"a":`, `"a"`, ",", "1", "0", "-", ".", "e", "+", "true", "nul", " ", "\n", `"\`, `u12`, `"`, "\x00", "\xff"})
+	rapid.Check(t, func(t *rapid.T) {
+		value := []byte(`{"a":` + strings.Join(rapid.SliceOfN(pieces, 0, 5).Draw(t, "pieces"), "") + "}")
+		require.Equal(t, json.Valid(value), isObject(value), "%q", value)
+	})
 }
 
 func TestLookupThatNoIndexCouldAnswerIsRefused(t *testing.T) {
