@@ -80,7 +80,7 @@ var hedgeBugs = []bug{
 	},
 	{
 		"H4", "a follower takes a young write in a busy range for an old one",
-		[]edit{{followersHedge, "if now >= h.latest.at+showAfter {", "if true {"}},
+		[]edit{{"internal/ranges/replica/young.go", "if now >= h.latest.at+showAfter {", "if true {"}},
 		storeTests, "TestFollowerHoldsBackOnlyYoungRows",
 	},
 	{
@@ -122,6 +122,11 @@ var hedgeBugs = []bug{
 		"H6", "a leader commits on the word of tellings",
 		[]edit{{tellings, " || s.role != following", ""}},
 		consensusTests, "TestOnlyEntriesOfTheTellersOwnTermAreAgreedOn",
+	},
+	{
+		"A4", "a request is sent again though its node has handed the lease off",
+		[]edit{{"internal/client/route/overdue.go", "if w.brief && moved[w.to.rangeID()] {", "if false {"}},
+		requestTests, "TestNodeThatHandsItsLeaseOffKeepsItsRequests",
 	},
 	{
 		"A4", "hedges go on though they do not help",

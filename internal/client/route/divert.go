@@ -60,7 +60,8 @@ func (r *Router) divert(ctx context.Context, req *wire.Request, holder wire.Stor
 
 // askFollower sends one copy, which is hedged in its turn if it is late.
 func (r *Router) askFollower(ctx context.Context, req *wire.Request, f follower, stage admission.Stage, into *result) reply {
-	if r.hedger.count(); f.session == nil {
+	r.hedger.count()
+	if f.session == nil {
 		return r.exchangeLocally(ctx, req.CloneVT(), nil, stage)
 	}
 	w := r.newCopy(ctx, req, false, stage)

@@ -108,7 +108,8 @@ type follower struct {
 
 // learnFrom takes in what a follower's response, if there is one, says of the lease.
 func (r *Router) learnFrom(f follower, resp *wire.Response) {
-	if r.Learn(resp.GetRoutes()...); resp != nil && !resp.Hedged && !resp.Redirect && resp.Error == nil {
+	r.Learn(resp.GetRoutes()...)
+	if resp != nil && !resp.Hedged && !resp.Redirect && resp.Error == nil {
 		r.Learn(&wire.Route{Range: f.route.Range, Holder: f.store, Term: f.route.Term}) // It has answered as the holder.
 	}
 }

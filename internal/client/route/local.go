@@ -105,7 +105,7 @@ func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request, route *
 			r.recycle(w)
 			return got
 		case <-w.overdue.C:
-			if route == nil || !r.leaseLeft(route, r.node.Self) && !(r.inquiryLimits.well.Allow() && r.askAfter(ctx, route, r.node.Self)) {
+			if route == nil || !r.lostOwnLease(ctx, route) {
 				w.overdue.Reset(sweepTicks * tickEvery)
 				continue
 			}
@@ -115,4 +115,8 @@ func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request, route *
 		}
 		return w.leave(api.Errorf(api.Code_UNAVAILABLE, "the range gave no answer on node %d, as when it waits for its other replicas", wire.NodeOf(r.node.Self)))
 	}
+}
+
+func (r *Router) lostOwnLease(ctx context.Context, route *wire.Route) bool {
+	return r.leaseLeft(route, r.node.Self) || r.inquiryLimits.well.Allow() && r.askAfter(ctx, route, r.node.Self)
 }

@@ -237,7 +237,8 @@ func (s *session) receive() error {
 	var waiters []*waiter
 	news := &wire.ResponseBatch{}
 	s.stream.OnProgress(func(int) {
-		if s.heard.Store(true); s.link.router.node == nil {
+		s.heard.Store(true)
+		if s.link.router.node == nil {
 			s.trickle.progressed(s.link.router.mono())
 		}
 	})

@@ -241,3 +241,34 @@ func TestOpenNeedsOneLiveEndpoint(t *testing.T) {
 		require.EqualValues(c.t, time.Now().UnixNano(), r.Time())
 	})
 }
+
+// A4: the node may be coordinating the commit, and a second copy would get in its way.
+func TestNodeThatHandsItsLeaseOffKeepsItsRequests(t *testing.T) {
+	for _, tells := range []bool{false, true} {
+		simulate(t, func(c *cluster) {
+			r := c.open(1)
+			c.mustGet(r, "a")
+			c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
+				resp := serve()
+				time.AfterFunc(time.Second, func() { done(resp) })
+			})
+			time.AfterFunc(time.Millisecond, func() {
+				c.place(key("a"), 3)
+				if moved := c.route(key("a")); tells {
+					c.mu.Lock()
+					defer c.mu.Unlock()
+					c.nodes[1].store.moves = []*wire.Move{{Range: moved.Range.Id, Start: moved.Range.Start, Holder: 3, Term: moved.Term}}
+				}
+			})
+			began := time.Now()
+			_, err := r.Commit(c.t.Context(), increment("a", 1))
+			require.NoError(c.t, err)
+			if tells {
+				require.Equal(c.t, time.Second, time.Since(began))
+			} else {
+				require.Less(c.t, time.Since(began), 100*time.Millisecond, "it has lost the lease unawares")
+			}
+			require.Equal(c.t, "1", c.value("a"))
+		})
+	}
+}

@@ -58,21 +58,6 @@ type hedges struct {
 	*canvass
 }
 
-// mark is a floor, and a time by which all writes below it had come.
-type mark struct {
-	floor hlc.Timestamp
-	at    time.Duration
-}
-
-func (h *hedges) age(now time.Duration) {
-	if now >= h.earlier.at+showAfter {
-		h.aged, h.earlier = max(h.aged, h.earlier.floor), h.latest
-	}
-	if now >= h.latest.at+showAfter {
-		h.aged = max(h.aged, h.latest.floor)
-	}
-}
-
 // canvass is the hedged reads that wait in one configuration, and what its other voters have said for them.
 type canvass struct {
 	group      *consensus.Group
@@ -224,17 +209,6 @@ func (r *Replica) TendHedges() bool {
 	return r.hedges.canvass != nil && r.tendHedges()
 }
 
-// youth says which writes a holder may still pass, and until when (H4).
-type youth struct {
-	above hlc.Timestamp
-	until time.Duration
-}
-
-func (r *Replica) youth(now time.Duration) youth {
-	r.hedges.age(now)
-	return youth{r.hedges.aged, max(r.hedges.received, r.opened) + showAfter}
-}
-
 func (r *Replica) tendHedges() (committed bool) {
 	if !r.canvassStands() {
 		r.declineHedges()
@@ -358,7 +332,8 @@ func (r *Replica) carryOn(read *hedgedRead, now time.Duration) (over bool) {
 		r.readOffLoop(read, hedge, r.machine.State, young)
 		return false
 	}
-	if read.keep(answer, young); read.due > now {
+	read.keep(answer, young)
+	if read.due > now {
 		hedgeAged.Hit()
 	}
 	return true
