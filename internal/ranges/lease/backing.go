@@ -53,8 +53,8 @@ type Backing struct {
 	current promise
 	// first holds, for each store, the first term that was backed in its latest epoch.
 	first []promise
-	// over is the highest term whose lease is known to have ended.
-	over uint64
+	// over is the highest term whose lease is known to have ended, and latest the highest that has been backed.
+	over, latest uint64
 	// summaries are the latest first. The log's last lease record need not be the last leader's.
 	summaries [3]Report
 	// permitted is the last lease that has said it needs permits, with a bound on the reads that it had allowed by then.
@@ -84,7 +84,7 @@ func (b *Backing) Back(leader ID) uint64 {
 	if epoch == 0 || leader.Term <= b.over {
 		return 0
 	}
-	b.current = promise{leader, epoch}
+	b.current, b.latest = promise{leader, epoch}, max(b.latest, leader.Term)
 	for i := range b.revoked {
 		if b.revoked[i].Lease == leader {
 			b.revoked[i] = Report{}
@@ -132,6 +132,18 @@ func (b *Backing) Revoke(revoke func(epoch, term uint64) (ceiling hlc.Timestamp,
 // Revoked reports whether the replica has lately revoked a lease.
 func (b *Backing) Revoked(id ID) bool {
 	return id.Term != 0 && slices.ContainsFunc(b.revoked[:], func(r Report) bool { return r.Lease == id })
+}
+
+// Disown is for a replica that is out of doubt. It reports whether the replica has no part left in a lease, and can do better than
+// to report its support's ceiling. One that has backed only earlier terms since it started has allowed that lease nothing.
+func (b *Backing) Disown(id ID) (disowned bool) {
+	if b.Revoked(id) || id.Term <= b.over {
+		return true
+	}
+	if disowned = b.latest != 0 && b.latest < id.Term; disowned {
+		b.revoked = [...]Report{{Lease: id}, b.revoked[0]}
+	}
+	return disowned
 }
 
 // Released notes that a store has stopped serving for good in a term and all before it (L10).

@@ -43,6 +43,8 @@ type Book struct {
 	closed atomic.Bool
 	// needed is the highest timestamp for which a holder has wanted a permit.
 	needed atomic.Uint64
+	// heard is when anything last came from any store, and resumed when that last ended a gap.
+	heard, resumed atomic.Int64
 	// pairs is replaced under mu, and never modified. order has the same, oldest first.
 	pairs atomic.Pointer[map[wire.StoreID]*Pair]
 

@@ -22,7 +22,8 @@ const (
 	// lookGap separates the looks of a watch. One counts for mostCredit at most.
 	lookGap    = 4 * time.Millisecond
 	mostCredit = lookGap * 3 / 2
-	// After a gap of stillTime, nobody is silent until there have been two more looks.
+	// After a gap of stillTime, nobody is silent until there have been two more looks. If it was a gap in all that this store
+	// hears, the network may have stood still, and the others have one look to arrive too.
 	stillTime = 6 * lookGap
 	hailGap   = 50 * time.Millisecond
 	// watchTime is how long a watch outlasts the interest in it. By then the store's support has ended.
@@ -75,6 +76,9 @@ func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent
 
 // Heard says that something has come from a store.
 func (b *Book) Heard(store wire.StoreID) {
+	if now := int64(b.cfg.Mono()); now >= b.heard.Swap(now)+int64(stillTime) {
+		b.resumed.Store(now)
+	}
 	p := b.With(store)
 	if !p.watched.Load() {
 		return
@@ -112,7 +116,8 @@ func (p *Pair) patience() time.Duration { return max(p.length(), p.giving.length
 
 func (p *Pair) silent(now time.Duration) bool {
 	w := &p.watch
-	return w.credit >= p.patience() && now < w.looked+stillTime && now >= p.giving.until
+	settled := now < w.looked+stillTime && now >= time.Duration(p.book.resumed.Load())+lookGap
+	return w.credit >= p.patience() && settled && now >= p.giving.until
 }
 
 func (p *Pair) look() {

@@ -21,7 +21,7 @@ var (
 	revokedLease = probe.New("backing_revoked")
 )
 
-// pollTime is how long a poll, or the promise of a vote, is left to have its effect.
+// pollTime is how long a poll is left to have its effect.
 const pollTime = 30 * time.Millisecond
 
 type ousting struct {
@@ -42,10 +42,12 @@ func (o *ousting) mark(poll *wire.RangeMessage) {
 	}
 }
 
-// holdsAgainst reports whether a call should wait here, since its sender has no answer from the holder, and nor has this store.
-// It may be called on any goroutine.
-func (r *Replica) holdsAgainst(store wire.StoreID, c *holder.Call) bool {
-	if c.Request.Silent != store || !r.env.Permits.On() {
+// holdsAgainst reports whether a call should wait here, since it needs a store that answers neither its sender nor this one.
+// That is the holder, or any replica while no other store is known to serve. It may be called on any goroutine.
+func (r *Replica) holdsAgainst(route *wire.Route, c *holder.Call) bool {
+	store := c.Request.Silent
+	if store == 0 || !r.env.Permits.On() || route.Range.ReplicaOn(store) == nil ||
+		route.Holder != store && route.Holder != 0 && route.Holder != r.env.Store {
 		return false
 	}
 	c.Began = cmp.Or(c.Began, r.env.Mono())
@@ -101,8 +103,8 @@ func (r *Replica) oust(store wire.StoreID, least lease.Standing) {
 		return
 	}
 	against, bound := r.backing.Bound()
-	if !bound && r.hint.Holder != store && least != lease.Unfit {
-		return
+	if r.peer(store).Supported() == 0 {
+		return // An ordinary campaign needs no revocation now.
 	}
 	if r.standing() < least {
 		for _, other := range r.desc().Replicas {
@@ -136,9 +138,9 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 	o, against := &r.ousting, lease.ID{Holder: poll.PriorHolder, Term: poll.PriorTerm}
 	_, bound := r.backing.Bound()
 	switch {
-	case !r.mayOust(against.Holder) || poll.Term <= r.group.Status().Term && bound:
+	case !r.mayOust(against.Holder):
 		return false
-	case against.Term != 0 && !r.backing.Revocable(against) && !r.backing.Revoked(against):
+	case against.Term != 0 && !r.backing.Revocable(against) && !r.backing.Disown(against):
 		// It could report only the support's ceiling, which would keep the range waiting even if the holder came back.
 		return false
 	case !r.env.Permits.Silent(against.Holder):
@@ -148,7 +150,7 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 	now := r.env.Mono()
 	term, index := r.logEnd()
 	switch longer := cmp.Or(cmp.Compare(term, poll.LogTerm), cmp.Compare(index, poll.Index)); {
-	case longer > 0:
+	case longer > 0 || poll.Term <= r.group.Status().Term:
 		r.oust(against.Holder, lease.Unfit)
 		return false
 	case longer == 0 && o.term == poll.Term && now < o.next && (r.id.Serial < poll.From) == (r.id.Range%2 == 0):
@@ -156,7 +158,7 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 	case bound && !r.revoke():
 		return false
 	}
-	o.term, o.next = 0, now+pollTime
+	o.term, o.next = 0, now+r.stretched(campaignGap)
 	r.election.due = now + electionTime
 	return true
 }
@@ -178,8 +180,10 @@ func (r *Replica) answerIfSilent(store, candidate wire.StoreID, poll *wire.Range
 
 // revokeIfAgreed is told that a vote has been promised.
 func (r *Replica) revokeIfAgreed(promise *wire.RangeMessage) {
-	if o := &r.ousting; promise.Term == o.term && r.backing.Revocable(o.against) && r.revoke() {
-		r.election.due = r.env.Mono() + campaignGap
+	o := &r.ousting
+	if _, bound := r.backing.Bound(); promise.Term == o.term && (!bound || r.backing.Revocable(o.against) && r.revoke()) {
+		o.next = r.env.Mono() + r.stretched(campaignGap)
+		r.election.due = o.next
 	}
 }
 

@@ -288,11 +288,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 			r.env.Host.Post(r, func() { r.takeHedge(c) })
 			return holder.Wait{}
 		}
-		if v.route.Holder != 0 && v.route.Holder != r.env.Store {
-			if r.holdsAgainst(v.route.Holder, c) {
-				wait.On, wait.Unserved = v.changed, true
-				return wait
-			}
+		if held := r.holdsAgainst(v.route, c); !held && v.route.Holder != 0 && v.route.Holder != r.env.Store {
 			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 			return holder.Wait{}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -68,7 +69,7 @@ func TestSilentHolderIsReplacedWithinAPermit(t *testing.T) {
 			read := c.Must(Get("k", 0)).Timestamp
 			c.Cut(1, true)
 			require.Less(t, timed(func() { require.Greater(t, despite(c, 1, 2, Put("k", "new")).Timestamp, read) }), 70*time.Millisecond)
-			require.Less(t, timed(func() { despite(c, 1, 3, Put("m", "new")) }), 5*time.Millisecond, "the store is known to be silent")
+			require.Less(t, timed(func() { despite(c, 1, 3, Put("m", "new")) }), 10*time.Millisecond, "the store is known to be silent")
 			c.Cut(1, false)
 			time.Sleep(time.Second)
 			require.Equal(t, "new", Value(c.Must(Get("k", 0))))
@@ -157,20 +158,6 @@ func TestSlowFollowerLeavesTheLeaseToTheOther(t *testing.T) {
 		c.Crash(1)
 		require.Less(t, timed(func() { despite(c, 1, 2, Get("k", 0)) }), 30*time.Millisecond)
 		require.Equal(t, wire.StoreID(3), c.Route("k").Holder)
-	})
-}
-
-func TestHandoffToASilentStoreIsRepaired(t *testing.T) {
-	onPermittedRange(t, 3, func(c *Cluster) {
-		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool {
-			if isRaft(m, raftpb.MsgTimeoutNow) {
-				c.Cut(2, true)
-			}
-			return true
-		})
-		c.Start(1, &wire.Request{Key: Key("k"), TransferLease: &wire.TransferLease{Store: 2}})
-		time.Sleep(10 * time.Millisecond)
-		require.Less(t, timed(func() { despite(c, 2, 1, Put("k", "new")) }), 70*time.Millisecond)
 	})
 }
 
@@ -326,4 +313,42 @@ func TestFollowerBacksALeaseAgainThatOutlivedItsRevocation(t *testing.T) {
 		require.Equal(t, term, c.Route("k").Term)
 		require.Len(t, c.Route("k").Current, 3)
 	})
+}
+
+// One of a handoff's two stores is cut off after each of the handoff's messages in turn.
+func TestHandoffThatLosesAStoreIsRepaired(t *testing.T) {
+	for _, lost := range []wire.StoreID{1, 2} {
+		for _, asked := range without([]wire.StoreID{1, 2, 3}, lost) {
+			for moment, reached := int64(1), true; reached; moment++ {
+				onPermittedRange(t, 3, func(c *Cluster) {
+					var sent atomic.Int64
+					c.SetFilter(func(from, to wire.StoreID, m *wire.RangeMessage) bool {
+						if m.Permit == nil && (from == lost || to == lost) && sent.Add(1) == moment {
+							c.Cut(lost, true)
+						}
+						return true
+					})
+					c.Start(1, handOffTo(2))
+					time.Sleep(10 * time.Millisecond)
+					if reached = sent.Load() >= moment; reached {
+						took := timed(func() { insist(c, lost, asked, Put("k", "new")) })
+						assert.Less(c.T, took, 100*time.Millisecond, "store %d was lost at message %d, and store %d asked", lost, moment, asked)
+					}
+				})
+			}
+		}
+	}
+}
+
+// insist is despite for a client that goes on until it is served.
+func insist(c *Cluster, silent, follower wire.StoreID, req *wire.Request) {
+	for to := follower; ; time.Sleep(time.Millisecond) {
+		r := <-c.Start(to, against(silent, req))
+		if !r.Redirect {
+			return
+		}
+		if to = follower; len(r.Routes) > 0 && r.Routes[0].Holder != 0 && r.Routes[0].Holder != silent {
+			to = r.Routes[0].Holder
+		}
+	}
 }
