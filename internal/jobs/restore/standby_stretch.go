@@ -139,6 +139,9 @@ func (s *standby) apply(ctx context.Context, store blob.Store, next *chain.Stret
 	if err := s.revoke(ctx, next.Link.Setup.GetRevocations()); err != nil {
 		return err
 	}
+	if err := s.Indexes.Mirror(ctx, next.Link.Setup.GetIndexes(), next.Link.End); err != nil {
+		return err
+	}
 	sections, err := archive.Sections(ctx, store, plan, s.unitBytes(plan, archive.Weight(plan.Layers)))
 	if err != nil {
 		return err
