@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallowmere/waybill/internal/base/crashfs"
 	"github.com/tallowmere/waybill/internal/base/pace"
@@ -89,6 +91,32 @@ func TestASinkToKafkaThatIsKilledAmongFaultsDeliversTheFeedExactlyOnce(t *testin
 
 func TestASinkToAWebhookThatIsKilledAmongFaultsDeliversTheFeed(t *testing.T) {
 	killAtRandom(t, startWebhook(t))
+}
+
+// Kills at random times seldom fall between two requests of one delivery.
+func TestASinkThatIsKilledAtEachOfItsRequestsToKafkaDeliversTheFeedExactlyOnce(t *testing.T) {
+	w, k := start(t), startKafka(t)
+	since := w.now()
+	for requests := 1; requests <= 16; requests++ {
+		w.put("a", fmt.Sprint(requests))
+		w.put(fmt.Sprint(requests), "b")
+		sink, left := w.sink(k.url(), "--since", since.String()), requests
+		var last kmsg.Request // The brokers ask once for each of its partitions.
+		watch := k.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.InitProducerID, kmsg.Produce, kmsg.EndTxn}, Observe: true, Count: -1, When: func(req kmsg.Request) bool {
+			if req != last {
+				last, left = req, left-1
+			}
+			if left == 0 {
+				sink.cancel()
+			}
+			return false
+		}})
+		<-sink.ended
+		watch.Remove()
+		require.Zero(t, sink.code, sink.printed.String())
+	}
+	w.sink(k.url(), "--since", since.String())
+	requireDelivered(t, k, w.versions(since, false))
 }
 
 // stopAll crashes every node, and starts them again on some disks, or on their own.
