@@ -201,7 +201,8 @@ func (db *DB) joinReleased(t *tree) ([]job, error) {
 func (db *DB) Drop(s span.Span, id uint64) {
 	v := db.Pin()
 	found := v.Separates(s, id)
-	if v.Close(); !found {
+	v.Close()
+	if !found {
 		return
 	}
 	db.edit(0, func(e *edit) {
@@ -235,7 +236,8 @@ func (e *edit) cut(r *run, s span.Span) {
 	if len(r.overlapping(s)) == 0 {
 		return
 	}
-	if e.put(r, s, nil); r.owner == nil {
+	e.put(r, s, nil)
+	if r.owner == nil {
 		return
 	}
 	at := r.from(s.Start)

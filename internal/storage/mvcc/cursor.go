@@ -69,14 +69,11 @@ type cursor struct {
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
-func (e *Engine) spanCursor(s span.Span) *cursor { return e.cursorAbove(s, 0, false) }
+func (e *Engine) spanCursor(s span.Span) *cursor { return e.cursorAbove(s, 0) }
 
 // cursorAbove returns a cursor that has only the versions stored above a timestamp, and costs little more than they do.
-// A brief one fails with ErrWouldWait rather than wait for the disk.
-func (e *Engine) cursorAbove(s span.Span, above hlc.Timestamp, brief bool) *cursor {
-	view := e.db.Pin()
-	view.Brief = brief
-	return cursorIn(view, s, above)
+func (e *Engine) cursorAbove(s span.Span, above hlc.Timestamp) *cursor {
+	return cursorIn(e.db.Pin(), s, above)
 }
 
 // cursorIn is cursorAbove in a view, which the cursor closes.

@@ -51,7 +51,7 @@ func (e *Engine) Leftovers(s span.Span, o LeftoverOptions) (Leftovers, error) {
 	if o.OnlyAbove {
 		above, passed = o.StoredAbove, true
 	}
-	c := e.cursorAbove(s, above, false)
+	c := e.cursorAbove(s, above)
 	// Rows that will be dropped with their run need no list.
 	separate := o.Outcomes.hidesAll(o.Import) && c.view.Separates(c.bounds, o.Import)
 	listing := !separate

@@ -24,7 +24,7 @@ func (e *Engine) Mirror(block []byte, locals ...Local) error {
 // StoredAfter names the first versions in s that are stored above a timestamp, hidden or not, in a block of about maxBytes.
 // If there are more, resume is the key to go on at once these are gone. It costs little more than those versions do.
 func (e *Engine) StoredAfter(s span.Span, ts hlc.Timestamp, maxBytes int) (names, resume []byte, err error) {
-	c := e.cursorAbove(s, ts, false)
+	c := e.cursorAbove(s, ts)
 	for c.first(); c.valid && resume == nil; c.next() {
 		if len(names) >= maxBytes {
 			resume = bytes.Clone(c.Key)

@@ -81,7 +81,7 @@ func (e *Engine) releaseCommitted(outcomes Outcomes) {
 	}
 }
 
-// viewFor returns a view that may lack rows which the outcomes hide.
+// viewFor returns a view that may lack rows which the outcomes hide. A brief one fails with ErrWouldWait rather than wait for the disk.
 func (e *Engine) viewFor(outcomes Outcomes, brief bool) lsm.View {
 	view := e.db.Pin()
 	view.Brief = brief

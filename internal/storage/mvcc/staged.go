@@ -31,7 +31,7 @@ func (e *Engine) CountStaged(s span.Span, importID uint64, position hlc.Timestam
 
 // CountRows counts the import's rows in the first page of s, and returns where that ends. It reads nothing that is older than they are.
 func (e *Engine) CountRows(s span.Span, u Undecided, maxScanned int, breaks *pace.Breaks) (count uint64, end []byte, err error) {
-	c := e.cursorAbove(s, max(u.Positions[len(u.Positions)-1], 1)-1, false)
+	c := e.cursorAbove(s, max(u.Positions[len(u.Positions)-1], 1)-1)
 	for c.first(); c.valid; breaks.Did(1) {
 		c.hold()
 		if c.findRow(u) {
