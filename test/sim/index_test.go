@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/test/scene"
 )
 
 func (s stage) createIndex(x waybill.Index) waybill.IndexResult {
@@ -246,6 +247,40 @@ func TestIndexWaitsForAPartThatCameBeforeIt(t *testing.T) {
 		// The table has no such index, as after a late step of a job that was cancelled.
 		time.Sleep(time.Minute)
 		s.write(waybill.NewTxn().Put([]byte("s/long"), shipment(strings.Repeat("x", 2000), 1)))
+	})
+}
+
+// N1: no node has learnt of the index, so each put gets its entry only by a mark.
+func TestMarksOutliveSplitsAndMerges(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		require.NoError(t, s.db.Split(s.within(patience), []byte("s/")))
+		s.createIndex(byDepot)
+		require.NoError(t, s.db.Merge(s.within(patience), []byte("s/")))
+		require.NoError(t, s.db.Split(s.within(patience), []byte("s/5")))
+		for _, key := range []string{"s/9", "s/1"} {
+			s.write(waybill.NewTxn().Put([]byte(key), shipment("Oslo", 1)))
+			s.powerCut()
+			require.NoError(t, s.awaitHealth())
+		}
+		require.Equal(t, 2, s.countAt("Oslo"))
+	})
+}
+
+// N3, P5: a deletion leaves the range of entries as it was, so that range's present may lie before it.
+func TestLookupOfThePresentSeesADeletionFromAClockThatIsAhead(t *testing.T) {
+	onStillStage(t, 3, func(s stage) {
+		s.createIndex(byDepot)
+		s.ship(20, "Oslo", false)
+		s.putFirstClockAhead()
+		scene.Step(t, "moving the rows' lease", s.db.TransferLease(s.within(patience), []byte("s/"), 1))
+		entries := &wire.Request{Key: keys.Entries.Start, TransferLease: &wire.TransferLease{Store: 2}}
+		_, err := s.node(2).node.Load().KV().Router().Do(s.within(patience), entries)
+		scene.Step(t, "moving the entries' lease", err)
+		for i := range 20 {
+			s.write(waybill.NewTxn().Delete(fmt.Appendf(nil, "s/%04d", i)))
+			require.Equal(t, 19-i, s.countAt("Oslo"))
+			time.Sleep(hlc.MaxOffset)
+		}
 	})
 }
 
