@@ -98,7 +98,7 @@ type Wait struct {
 	For time.Duration
 	// Unserved means that the range has no holder here, so another store may know better.
 	Unserved bool
-	// ForPermit means that it has one, which lacks only a permit.
+	// ForPermit means that the holder lacks only a permit, which is a round trip away.
 	ForPermit bool
 	// Parked means that the holder has kept the call, and will give it back to its host.
 	Parked bool

@@ -169,7 +169,7 @@ func (h *collector) forget(ctx context.Context, key []byte, names []*command.Rec
 		if !wait.Pending() {
 			break
 		}
-		if wait.Unserved && !wait.ForPermit || time.Since(began) > resolveTime {
+		if wait.Unserved || time.Since(began) > resolveTime {
 			return errMovedOn
 		}
 		select {

@@ -113,7 +113,7 @@ func (g *gate) awaitCover(mono time.Duration, ts hlc.Timestamp) Wait {
 		return answered
 	}
 	metNoPermit.Hit()
-	return Wait{On: arrival, For: longestWait, Unserved: true, ForPermit: true}
+	return Wait{On: arrival, For: longestWait, ForPermit: true}
 }
 
 // usesRows reports whether an odd replica must leave a request alone, however it came by the lease or the keys (R12). The others

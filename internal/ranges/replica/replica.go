@@ -279,7 +279,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{{Range: v.route.Range}}})
 			return holder.Wait{}
 		}
-		if !wait.Unserved || wait.ForPermit {
+		if !wait.Unserved {
 			return wait
 		}
 	} else {

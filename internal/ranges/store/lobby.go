@@ -20,7 +20,7 @@ const (
 	lobbyCalls = 256
 )
 
-// lobby keeps the brief calls that wait for a lease to arrive, or to learn where it has gone. A goroutine for each
+// lobby keeps the brief calls that wait for a lease or a permit to arrive, or to learn where a lease has gone. A goroutine for each
 // would be woken at every step of the handoff, and that costs more than the handoff itself.
 type lobby struct {
 	task     *reactor.Task
@@ -51,7 +51,7 @@ func (s *Store) await(c *holder.Call, wait holder.Wait) {
 	left := c.Began + lobbyTime - now
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !c.Brief || !wait.Unserved || left <= 0 || wait.For < left || len(l.guests) == lobbyCalls {
+	if !c.Brief || !wait.Unserved && !wait.ForPermit || left <= 0 || wait.For < left || len(l.guests) == lobbyCalls {
 		go s.hold(c, wait)
 		return
 	}

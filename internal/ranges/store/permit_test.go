@@ -352,3 +352,16 @@ func insist(c *Cluster, silent, follower wire.StoreID, req *wire.Request) {
 		}
 	}
 }
+
+func TestLapseDoesNotSendAwayACallThatHasWaitedLong(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		c.Must(Get("k", 0))
+		later := hlc.Add(hlc.Timestamp(time.Now().UnixNano()), 240*time.Millisecond)
+		read := c.Start(1, Get("k", later))
+		time.Sleep(100 * time.Millisecond)
+		c.Skew(-100*time.Millisecond, 1)
+		time.Sleep(200 * time.Millisecond)
+		c.Skew(100*time.Millisecond, 1) // beyond the permits' ceilings
+		require.Equal(t, "old", Value(<-read))
+	})
+}
