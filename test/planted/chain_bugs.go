@@ -103,4 +103,19 @@ var chainBugs = []bug{
 		[]edit{{"internal/backups/archive/stripes.go", "read(server); !api.HasCode(err, api.Code_NOT_FOUND)", "read(server); err == nil"}},
 		"./internal/backups/archive", "TestStripesShareTheObjectsAndOneThatIsDownNeverMeansAbsent",
 	},
+	{
+		"B7", "a restore copies a sheet that has an aborted import's rows",
+		[]edit{{"internal/backups/archive/merge.go", "range s.Imports {", "range s.Imports[:0] {"}},
+		"./internal/backups/archive", "TestSheetIsOfferedOnlyOnceAllItsVersionsHaveAppeared",
+	},
+	{
+		"B7", "a restore copies a sheet across a later link's keys",
+		[]edit{{"internal/backups/archive/merge.go", "order.leadsThrough(s.LastKey())", "order.leadsThrough(s.Key(0))"}},
+		"./internal/backups/archive", "TestSheetIsNotOfferedIfALaterLinkHasAnyKeyFromItsFirstToItsLast",
+	},
+	{
+		"B7", "a restore copies a sheet whose first key a later link has decided",
+		[]edit{{"internal/backups/archive/merge.go", "bytes.Equal(s.Key(0), decided) || ", ""}},
+		"./internal/backups/archive", "TestSheetIsNotOfferedIfALaterLinkHasAnyKeyFromItsFirstToItsLast",
+	},
 }

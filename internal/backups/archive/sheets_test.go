@@ -103,3 +103,20 @@ func TestIncrementsUseZstdOnlyWhereItPays(t *testing.T) {
 		return fmt.Sprintf(`{"status":"in transit","weight":%d,"scan":"%x"}`, random.IntN(1e6), random.Uint64())
 	}))
 }
+
+// B7.
+func TestSheetIsNotOfferedIfALaterLinkHasAnyKeyFromItsFirstToItsLast(t *testing.T) {
+	for key, offers := range map[string]int{"a": 1, "b": 0, "c": 0, "d": 0, "e": 1} {
+		store := blobtest.NewMemory().Store()
+		publish(t, store, draft(t, store, wholeState, 10, put("b", 1, "x"), put("d", 1, "x")))
+		publish(t, store, draft(t, store, pack.Limits{}, 20, del(key, 15)))
+		catalog, err := Load(t.Context(), store)
+		require.NoError(t, err)
+		plan, err := catalog.Plan(20, nil)
+		require.NoError(t, err)
+		for _, err := range StateInSheets(t.Context(), store, plan, func(*sheet.Sheet) bool { offers--; return true }) {
+			require.NoError(t, err)
+		}
+		require.Zero(t, offers, key)
+	}
+}
