@@ -46,7 +46,8 @@ func TestSheetIsOfferedOnlyOnceAllItsVersionsHaveAppeared(t *testing.T) {
 			offered, count = true, count+int(s.Sum.Rows)
 			return true
 		}) {
-			if count++; err != nil {
+			count++
+			if err != nil {
 				require.True(t, api.HasCode(err, api.Code_DAMAGED), err)
 				count = -1
 			}

@@ -111,7 +111,8 @@ func (w *Writer) grow(ctx context.Context, e *rows.Entry, block []byte) error {
 }
 
 func (w *Writer) endBlock(ctx context.Context) error {
-	if w.endSheet(); len(w.block) == 0 {
+	w.endSheet()
+	if len(w.block) == 0 {
 		return nil
 	}
 	ref := &chainpb.Ref{Start: w.first.Key, End: span.Next(w.last.Key), Weight: uint64(len(w.block))}

@@ -55,7 +55,8 @@ func (b *Builder) Add(e *rows.Entry) (live bool) {
 	if e.Import != b.imported {
 		heads = binary.AppendUvarint(heads, e.Import)
 	}
-	b.heads, b.lastKey = append(heads, e.Key[shared:]...), append(b.lastKey[:0], e.Key...)
+	heads = append(heads, e.Key[shared:]...)
+	b.heads, b.lastKey = heads, append(b.lastKey[:0], e.Key...)
 	b.timestamp, b.imported, b.size = e.Timestamp, e.Import, b.size+usualHead+len(e.Key)+size
 	if e.Import != 0 {
 		b.size += importHead

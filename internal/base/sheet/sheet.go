@@ -230,7 +230,8 @@ func (s *Sheet) Prefetch(e *rows.Entry, next int) {
 func (s *Sheet) LiveRows(yield func(*rows.Entry) bool) {
 	var e rows.Entry
 	for i := range s.versions {
-		if s.Read(i, &e); !s.versions[i].notLive && !yield(&e) {
+		s.Read(i, &e)
+		if !s.versions[i].notLive && !yield(&e) {
 			return
 		}
 	}
