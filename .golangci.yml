@@ -29,6 +29,9 @@ linters:
         text: dot-imports
       - path: test/bubble/
         linters: [forbidigo]
+      # The stored formats are S2, whatever supersedes it.
+      - linters: [staticcheck]
+        text: S2 is superseded
 formatters:
   enable:
     - gofmt
