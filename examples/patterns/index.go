@@ -2,37 +2,35 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"net/url"
-	"strings"
+	"fmt"
 
 	"github.com/tallowmere/waybill"
 )
 
-// Escaping keeps a slash in one depot's name from putting its entries under another's.
-func depotPrefix(depot string) string { return "by-depot/" + url.PathEscape(depot) + "/" }
-
-func moveShipment(ctx context.Context, db *waybill.DB, id, depot string) error {
-	_, err := db.Update(ctx, func(tx *waybill.Tx) error {
-		key := []byte("shipment/" + id)
-		old, err := tx.GetForUpdate(key)
-		if err == nil {
-			err = tx.Delete([]byte(depotPrefix(string(old)) + id))
-		}
-		if err != nil && !errors.Is(err, waybill.ErrNotFound) {
-			return err
-		}
-		return errors.Join(tx.Put(key, []byte(depot)), tx.Put([]byte(depotPrefix(depot)+id), nil))
-	})
-	return err
+func createIndexes(ctx context.Context, db *waybill.DB) error {
+	index := waybill.Index{Name: "by-plate", Prefix: []byte("truck/"), Fields: []string{"plate"}}
+	if _, err := db.CreateIndex(ctx, index, waybill.IndexOptions{}); !errors.Is(err, waybill.ErrAlreadyExists) {
+		return err
+	}
+	return nil
 }
 
-func shipmentsAt(ctx context.Context, db *waybill.DB, depot string) (ids []string, err error) {
-	for row, err := range db.Scan(ctx, waybill.Prefix(depotPrefix(depot))) {
-		if err != nil {
-			return nil, err
+var errTaken = errors.New("the plate is taken")
+
+func registerTruck(ctx context.Context, db *waybill.DB, id, plate string) error {
+	value, _ := json.Marshal(map[string]string{"plate": plate})
+	_, err := db.Update(ctx, func(tx *waybill.Tx) error {
+		for row, err := range tx.Lookup(waybill.Where("by-plate", plate)) {
+			if err != nil {
+				return err
+			}
+			if string(row.Key) != "truck/"+id {
+				return fmt.Errorf("%w by %s", errTaken, row.Key)
+			}
 		}
-		ids = append(ids, strings.TrimPrefix(string(row.Key), depotPrefix(depot)))
-	}
-	return ids, nil
+		return tx.Put([]byte("truck/"+id), value)
+	})
+	return err
 }

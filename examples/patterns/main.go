@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,15 +33,14 @@ func run(endpoints []string, out io.Writer) error {
 	}
 	defer db.Close()
 
-	if err := errors.Join(moveShipment(ctx, db, "1", "Leith"), moveShipment(ctx, db, "2", "Leith"), moveShipment(ctx, db, "1", "Hull")); err != nil {
+	if err := cmp.Or(createIndexes(ctx, db), registerTruck(ctx, db, "1", "SN27 ABC")); err != nil {
 		return err
 	}
-	ids, err := shipmentsAt(ctx, db, "Leith")
-	if err != nil {
-		return err
-	}
-	fmt.Fprintln(out, "at Leith:", ids)
+	fmt.Fprintln(out, "a second truck:", registerTruck(ctx, db, "2", "SN27 ABC"))
 
+	if _, err := db.Exec(ctx, waybill.NewTxn().Put([]byte("shipment/1"), []byte("Hull")).Put([]byte("shipment/2"), []byte("Leith"))); err != nil {
+		return err
+	}
 	for next := new(cursor); next != nil; {
 		var rows []waybill.Row
 		if rows, next, err = page(ctx, db, "shipment/", *next, 1); err != nil {

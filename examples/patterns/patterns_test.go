@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,21 +39,23 @@ func TestProgramRunsTwice(t *testing.T) {
 	for range 2 {
 		var out strings.Builder
 		require.NoError(t, run(endpoints, &out))
-		require.Equal(t, "at Leith: [2]\na page: shipment/1 is at Hull\na page: shipment/2 is at Leith\n"+
+		require.Equal(t, "a second truck: the plate is taken by truck/1\na page: shipment/1 is at Hull\na page: shipment/2 is at Leith\n"+
 			"charged once each: 120\nhandled an item: true\npurged: 1\n", out.String())
 	}
 }
 
-func TestIndexFollowsRacingMoves(t *testing.T) {
-	db, depots := open(t), []string{"Leith", "Leith/North", "Hull"}
-	together(t, 12, func(worker int) error { return moveShipment(t.Context(), db, "1", depots[worker%len(depots)]) })
-	at, err := db.Get(t.Context(), []byte("shipment/1"))
+func TestOneOfRacingTrucksGetsAPlate(t *testing.T) {
+	db := open(t)
+	require.NoError(t, createIndexes(t.Context(), db))
+	together(t, 12, func(worker int) error {
+		if err := registerTruck(t.Context(), db, fmt.Sprint(worker), "SN27 ABC"); !errors.Is(err, errTaken) {
+			return err
+		}
+		return nil
+	})
+	trucks, err := db.Count(t.Context(), waybill.Prefix("truck/"))
 	require.NoError(t, err)
-	for _, depot := range depots {
-		ids, err := shipmentsAt(t.Context(), db, depot)
-		require.NoError(t, err)
-		require.Equal(t, depot == string(at), len(ids) == 1, "%s has %v", depot, ids)
-	}
+	require.EqualValues(t, 1, trucks)
 }
 
 func TestPagesAreOneSnapshotThroughAPurge(t *testing.T) {

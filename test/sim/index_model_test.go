@@ -223,7 +223,8 @@ func (a actor) changeInBulk(ctx context.Context) {
 		a.count("purge", err)
 	case 1:
 		now, err := a.db.Now(ctx)
-		if pace.Sleep(ctx, time.Second); err == nil {
+		pace.Sleep(ctx, time.Second)
+		if err == nil {
 			_, err = a.db.Revert(oneOf(a.dice, ctx, source.Force(ctx)), some, now)
 		}
 		a.count("revert", err)
@@ -396,7 +397,8 @@ func (a actor) readOwnWrites(ctx context.Context) {
 	token, reader := fmt.Sprint(a.Uint64()), oneOf(a.dice, a.clients...)
 	requireFound := func(want int) bool {
 		rows, err := allRows(reader.Lookup(ctx, waybill.Where(byToken.Name, token)))
-		if a.count("lookup of the present", err); err == nil && len(rows) != want {
+		a.count("lookup of the present", err)
+		if err == nil && len(rows) != want {
 			a.t.Errorf("a lookup of the present finds %q, and not %d rows", showRows(rows), want)
 		}
 		return err == nil

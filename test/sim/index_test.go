@@ -16,11 +16,11 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
-	"github.com/tallowmere/waybill/test/scene"
 )
 
 func (s stage) createIndex(x waybill.Index) waybill.IndexResult {
@@ -254,8 +254,8 @@ func TestIndexWaitsForAPartThatCameBeforeIt(t *testing.T) {
 func TestMarksOutliveSplitsAndMerges(t *testing.T) {
 	onStage(t, 3, func(s stage) {
 		require.NoError(t, s.db.Split(s.within(patience), []byte("s/")))
-		s.createIndex(byDepot)
-		require.NoError(t, s.db.Merge(s.within(patience), []byte("s/")))
+		filled := s.createIndex(byDepot).Job
+		require.NoError(t, s.db.Merge(s.within(patience), []byte("s")))
 		require.NoError(t, s.db.Split(s.within(patience), []byte("s/5")))
 		for _, key := range []string{"s/9", "s/1"} {
 			s.write(waybill.NewTxn().Put([]byte(key), shipment("Oslo", 1)))
@@ -263,19 +263,22 @@ func TestMarksOutliveSplitsAndMerges(t *testing.T) {
 			require.NoError(t, s.awaitHealth())
 		}
 		require.Equal(t, 2, s.countAt("Oslo"))
+		all, err := s.db.Indexes(s.within(patience))
+		require.NoError(t, err)
+		require.Equal(t, filled, all[0].Job, "a power cut loses nothing")
 	})
 }
 
 // N3, P5: a deletion leaves the range of entries as it was, so that range's present may lie before it.
 func TestLookupOfThePresentSeesADeletionFromAClockThatIsAhead(t *testing.T) {
-	onStillStage(t, 3, func(s stage) {
+	onStillStage(t, 6, func(s stage) {
 		s.createIndex(byDepot)
 		s.ship(20, "Oslo", false)
-		s.putFirstClockAhead()
-		scene.Step(t, "moving the rows' lease", s.db.TransferLease(s.within(patience), []byte("s/"), 1))
-		entries := &wire.Request{Key: keys.Entries.Start, TransferLease: &wire.TransferLease{Store: 2}}
-		_, err := s.node(2).node.Load().KV().Router().Do(s.within(patience), entries)
-		scene.Step(t, "moving the entries' lease", err)
+		s.setUsersApart()
+		for i, m := range s.machines {
+			m.skew.Store(int64(hlc.MaxOffset) * int64(i/3*2-1) * 9 / 20)
+		}
+		time.Sleep(10 * time.Second)
 		for i := range 20 {
 			s.write(waybill.NewTxn().Delete(fmt.Appendf(nil, "s/%04d", i)))
 			require.Equal(t, 19-i, s.countAt("Oslo"))
@@ -301,6 +304,39 @@ func TestLookupHoldsOnlyWhileItsIndexIsWhole(t *testing.T) {
 		// The node that has served the lookup still knows the first index of that name.
 		s.createIndex(byPlate)
 		require.Equal(t, 1, s.requireExact(byPlate))
+	})
+}
+
+func TestUpdateRunsAgainIfItsLookupIsRefusedItsSnapshot(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.createIndex(byPlate)
+		runs := 0
+		_, err := s.db.Update(s.within(patience), func(tx *waybill.Tx) error {
+			_, _ = tx.Get([]byte("u/1"))
+			runs++
+			if runs == 1 {
+				s.powerCut()
+				require.NoError(t, s.awaitHealth())
+			}
+			_, err := search{index: byPlate}.run(tx.Lookup)
+			return cmp.Or(err, tx.Put([]byte("u/1"), nil))
+		})
+		require.NoError(t, err)
+		require.Equal(t, 2, runs)
+	})
+}
+
+// N3: the row's values take turns about as fast as a sweep goes from its read to its commit.
+func TestSweepSparesAnEntryThatComesBack(t *testing.T) {
+	onStage(t, 3, func(s stage) {
+		s.createIndex(byDepot)
+		depots := []string{"Oslo", "Riga"}
+		for i, began := 0, time.Now(); time.Since(began) < 20*time.Second; i++ {
+			s.write(waybill.NewTxn().Put([]byte("s/1"), shipment(depots[i%2], 1)))
+			require.Zero(t, s.countAt(depots[1-i%2]))
+			require.Equal(t, 1, s.countAt(depots[i%2]))
+		}
+		require.NotZero(t, probe.Count("index_entry_swept"))
 	})
 }
 

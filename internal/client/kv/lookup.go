@@ -55,7 +55,8 @@ func (tx *Tx) Lookup(query *wire.IndexQuery) iter.Seq2[*wire.Row, error] {
 					yield(nil, tx.err)
 					return
 				}
-				if l.left--; !yield(f.row, nil) || l.left == 0 {
+				l.left--
+				if !yield(f.row, nil) || l.left == 0 {
 					l.stopAt(read, f.entry)
 					return
 				}
@@ -187,7 +188,8 @@ func (l *txLookup) fetch() (page *wire.IndexPage, err error) {
 	}
 	if api.HasCode(err, api.Code_CONFLICT) {
 		refreshFailed.Hit()
-		if tx.err, s.lost = err, (&wire.Span{}); page != nil {
+		noKeys := &wire.Span{Start: keys.Users.End, End: keys.Users.End} // Without a page, the index's are not known.
+		if tx.err, s.lost = err, noKeys; page != nil {
 			s.lost = wire.NewSpan(page.Index.Rows())
 		}
 	}

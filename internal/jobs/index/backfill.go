@@ -97,7 +97,7 @@ func (f *backfill) flush(ctx context.Context, entries [][]byte, below []byte, re
 
 // put fails with ABORTED once the index has been dropped.
 func (f *backfill) put(ctx context.Context, entries [][]byte) error {
-	if _, _, err := f.stored(ctx, f.index); err != nil {
+	if _, err := f.stored(ctx, f.index); err != nil {
 		return err
 	}
 	slices.SortFunc(entries, bytes.Compare)

@@ -33,7 +33,7 @@ func (s *Service) CheckIndex(ctx context.Context, req *api.CheckIndexRequest) (*
 	}
 	entries, err := s.DB.Count(ctx, x.Entries(), entriesAt, hlc.Max)
 	if err == nil {
-		_, _, err = s.stored(ctx, x) // A drop would have left entries missing.
+		_, err = s.stored(ctx, x) // A drop would have left entries missing.
 	}
 	found.Stale = entries - (found.Rows - found.Missing)
 	return found, err
@@ -51,7 +51,8 @@ func (s *Service) checkRows(ctx context.Context, x *wire.Index, rows []*wire.Row
 	s.Throttle.Pay(ctx, len(wanted)*entryCost)
 	entries, err := s.DB.GetMany(ctx, wanted, entriesAt)
 	for _, entry := range entries {
-		if found.Rows++; entry.Deleted {
+		found.Rows++
+		if entry.Deleted {
 			found.Missing++
 		}
 	}

@@ -62,8 +62,11 @@ func (k *keeper) look(ctx context.Context) error {
 			}
 		}
 	}
-	if len(known)+len(states) == 0 || k.Serving() != nil {
+	if len(known)+len(states) == 0 {
 		return nil
+	}
+	if err := k.Serving(); err != nil {
+		return err
 	}
 	t, err := k.readTable(ctx)
 	if err != nil {

@@ -92,13 +92,13 @@ func (r runner) create(ctx context.Context, h *job.Handle, x *wire.Index) (rows 
 	return f.saved.Rows, nil
 }
 
-// stored returns an index's record, and a time at which it had not been dropped.
-func (s *Service) stored(ctx context.Context, x *wire.Index) (record *wire.IndexRecord, at hlc.Timestamp, err error) {
-	at, err = s.DB.View(ctx, func(tx *kv.Tx) (err error) {
+// stored is read at present.
+func (s *Service) stored(ctx context.Context, x *wire.Index) (record *wire.IndexRecord, err error) {
+	_, err = s.DB.View(ctx, func(tx *kv.Tx) (err error) {
 		record, err = read(tx, x)
 		return err
 	})
-	return record, at, err
+	return record, err
 }
 
 // edit changes an index's record, unless that says that it is whole.
@@ -114,7 +114,7 @@ func (s *Service) edit(ctx context.Context, x *wire.Index, change func(*wire.Ind
 }
 
 func (f *backfill) load(ctx context.Context) error {
-	record, _, err := f.stored(ctx, f.index)
+	record, err := f.stored(ctx, f.index)
 	if err == nil {
 		f.index, f.sourceWhole = record.Index, record.SourceWhole
 	}
@@ -126,7 +126,7 @@ func (f *backfill) mark(ctx context.Context) (err error) {
 	if err := f.DB.Router().Split(ctx, keys.Entries.Start, true); err != nil {
 		return err
 	}
-	if _, _, err := f.stored(ctx, f.index); err != nil {
+	if _, err := f.stored(ctx, f.index); err != nil {
 		return err
 	}
 	f.saved.Written, err = f.step(ctx, f.index.Rows(), wire.IndexStep_MARK, f.index, 0)

@@ -30,8 +30,9 @@ type entries struct {
 	indexes []*wire.Index
 	listed  []uint64
 
-	room []byte
-	keys [][]byte
+	// packed has the entries end to end, and ends says where each of them stops.
+	packed []byte
+	ends   []int
 	// sent is closed once the last lot has been ingested. One lot is under way at a time, which bounds the memory.
 	sent chan struct{}
 }
@@ -54,16 +55,16 @@ func (e *entries) add(w *Writer, key, value []byte) error {
 		return err
 	}
 	for _, x := range e.indexes {
-		before := len(e.room)
+		before := len(e.packed)
 		var err error
-		if e.room, err = indexing.Append(e.room, x, key, value); err != nil {
+		if e.packed, err = indexing.Append(e.packed, x, key, value); err != nil {
 			return err
 		}
-		if len(e.room) > before {
-			e.keys = append(e.keys, e.room[before:])
+		if len(e.packed) > before {
+			e.ends = append(e.ends, len(e.packed))
 		}
 	}
-	if len(e.room) >= sortedBlocks*w.p.limits.BlockBytes {
+	if len(e.packed) >= sortedBlocks*w.p.limits.BlockBytes {
 		return e.flush(w)
 	}
 	return nil
@@ -71,14 +72,17 @@ func (e *entries) add(w *Writer, key, value []byte) error {
 
 // flush sorts and ingests the entries in the background.
 func (e *entries) flush(w *Writer) error {
-	if len(e.keys) == 0 {
+	if len(e.ends) == 0 {
 		return nil
 	}
 	if e.sent != nil {
 		<-e.sent
 	}
-	lot, sent := e.keys, make(chan struct{})
-	e.room, e.keys, e.sent = nil, nil, sent
+	lot, start, sent := make([][]byte, len(e.ends)), 0, make(chan struct{})
+	for i, end := range e.ends {
+		lot[i], start = e.packed[start:end], end
+	}
+	e.packed, e.ends, e.sent = nil, e.ends[:0], sent
 	w.group.Go(func() error {
 		defer close(sent)
 		slices.SortFunc(lot, bytes.Compare)
