@@ -666,7 +666,7 @@ type Range struct {
 	Replicas []uint32 `protobuf:"varint,5,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Why the range has no leaseholder.
 	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
-	// For a range of the cluster's own, what it holds: "tables", "own_ids" or "nothing". Its bounds are then no users' keys.
+	// For a range of the cluster's own, what it holds: "tables", "own_ids", "indexes" or "nothing". Its bounds are then no users' keys.
 	System        string `protobuf:"bytes,7,opt,name=system,proto3" json:"system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
