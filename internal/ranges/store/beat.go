@@ -179,11 +179,6 @@ func (b *beat) sync(now time.Duration, urgent bool) {
 	}
 	number, acks := s.env.Syncs.Begin(), b.acks
 	b.synced, b.wantsSync, b.entries, b.acks, b.spareAcks = now, false, 0, b.spareAcks, nil
-	if !urgent {
-		s.cfg.Log.Ask(func() { b.finish(number, acks, false) })
-		s.cfg.Reactor.NewTask(reactor.Replication, s.cfg.Log.SyncHere).Wake()
-		return
-	}
 	s.cfg.Log.Append(nil, func() { b.finish(number, acks, urgent) })
 }
 

@@ -98,7 +98,6 @@ type Log struct {
 	damage       atomic.Pointer[Damage]
 	sole         atomic.Bool
 
-	draining    chan struct{} // held by whoever writes frames
 	wake        chan struct{}
 	cutting     chan struct{} // held by the one Cut that may run
 	closing     chan struct{}
@@ -139,13 +138,12 @@ type waiter struct {
 // have been synced is missing or altered, unless the engine and a later checkpoint make up for it.
 func Open(opts Options) (*Log, error) {
 	l := &Log{
-		opts:     opts.withDefaults(),
-		wake:     make(chan struct{}, 1),
-		draining: make(chan struct{}, 1),
-		cutting:  make(chan struct{}, 1),
-		closing:  make(chan struct{}),
-		stopped:  make(chan struct{}),
-		spoiled:  map[uint64]error{},
+		opts:    opts.withDefaults(),
+		wake:    make(chan struct{}, 1),
+		cutting: make(chan struct{}, 1),
+		closing: make(chan struct{}),
+		stopped: make(chan struct{}),
+		spoiled: map[uint64]error{},
 	}
 	l.keepBytes, l.mostBytes = uint64(l.opts.KeepBytes), mostGrowth*uint64(l.opts.KeepBytes)
 	l.disk = &disk{Options: l.opts, closing: l.closing}

@@ -42,34 +42,6 @@ func (l *Log) writeUntilClosed() error {
 
 // drain syncs frames and runs callbacks until there is nothing left to do.
 func (l *Log) drain(due *[]waiter) error {
-	l.draining <- struct{}{}
-	defer func() { <-l.draining }()
-	return l.drainHere(due)
-}
-
-// Ask is Append of nothing that leaves the sync to SyncHere.
-func (l *Log) Ask(done func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.tail.asked = l.tail.forced
-	l.waiters = append(l.waiters, waiter{position: l.tail.forced, done: done})
-}
-
-// SyncHere does the work of the log's goroutine on the caller's, unless that is at it.
-func (l *Log) SyncHere() {
-	select {
-	case l.draining <- struct{}{}:
-		if err := l.drainHere(new([]waiter)); err != nil {
-			l.opts.Fatal(err) // The token is kept, so that nothing more is written.
-			return
-		}
-		<-l.draining
-	default:
-		l.Append(nil, func() {})
-	}
-}
-
-func (l *Log) drainHere(due *[]waiter) error {
 	for {
 		l.mu.Lock()
 		n := 0
