@@ -12,19 +12,13 @@ const (
 	Replication
 	// Answers are those that were not ready with the rest of their packet's.
 	Answers
-	// Sends wait until no request does, or sendsTogether of them do, and then all run in a row.
-	Sends
 	classes
 )
-
-const sendsTogether = 16
 
 // queues holds the tasks that have been woken, in that order.
 type queues struct {
 	first, last [classes]*Task
 	served      Class
-	sends       int
-	sending     bool
 }
 
 func (q *queues) empty() bool { return q.first == [classes]*Task{} }
@@ -43,9 +37,6 @@ func (q *queues) since() time.Duration {
 func (q *queues) push(t *Task, now time.Duration) {
 	class := t.class
 	t.queuedAt = now
-	if class == Sends {
-		q.sends++
-	}
 	if q.first[class] == nil {
 		q.first[class] = t
 	} else {
@@ -57,13 +48,8 @@ func (q *queues) push(t *Task, now time.Duration) {
 // pop needs a task to be there.
 func (q *queues) pop() *Task {
 	for {
-		if !q.sending {
-			q.served = (q.served + 1) % classes
-		}
-		if t := q.first[q.served]; t != nil && (q.served != Sends || q.sending || q.first[Requests] == nil || q.sends >= sendsTogether) {
-			if q.served == Sends {
-				q.sends, q.sending = q.sends-1, t.next != nil
-			}
+		q.served = (q.served + 1) % classes
+		if t := q.first[q.served]; t != nil {
 			q.first[q.served], t.next = t.next, nil
 			return t
 		}

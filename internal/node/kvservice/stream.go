@@ -40,7 +40,6 @@ type stream struct {
 	label      string    // that, or its host
 	resubmit   submitter // the server's Submit, which would otherwise be allocated for each request
 	out        outbox
-	sendLast   *reactor.Task
 	pinged     atomic.Bool
 	blocked    chan struct{} // has the sender write what the socket had no room for
 	sent       chan struct{} // what was in the outbox has been written
@@ -83,7 +82,6 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	conn.Join(s.reactor)
 	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Answers, st.flush))
 	st.blocked, st.rereading, st.resubmit = make(chan struct{}, 1), make(chan struct{}, 1), s.Submit
-	st.sendLast = s.reactor.NewTask(reactor.Sends, st.flush)
 	conn.OnProgress(st.noteProgress)
 	st.granted = min(s.admission.Credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
@@ -197,7 +195,7 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	case next > 0 && next <= sharedBytes:
 		st.out.hurry() // The rest of the next batch may be long in coming.
 	default:
-		st.sendLast.Wake()
+		st.flush()
 	}
 }
 
