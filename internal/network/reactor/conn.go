@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 )
 
 // ErrEmpty is the error of a Read that may not wait. It is temporary, so TLS keeps its state over it.
@@ -131,7 +132,9 @@ func (c *Conn) Close() error {
 
 // Lend has the reactor call take whenever bytes may have come, and returns once that reports false. take must read
 // until it meets ErrEmpty, or report false. Nobody else may read meanwhile.
-func (c *Conn) Lend(class Class, take func() bool) {
+//
+// uses lists what take goes through for each packet. Among hundreds of connections, none of that stays in the processor's cache.
+func (c *Conn) Lend(class Class, take func() bool, uses ...prefetch.Object) {
 	r := c.reactor
 	if r == nil {
 		take()
@@ -153,6 +156,7 @@ func (c *Conn) Lend(class Class, take func() bool) {
 			task.Wake()
 		}
 	})
+	task.uses = append(prefetch.Set{prefetch.OfFunc(task.run), prefetch.OfFunc(take), prefetch.Of(&over), prefetch.Of(c)}, uses...)
 	c.setReader(task)
 	task.Wake()
 	<-back
