@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/prefetch"
 )
 
 // ErrEmpty is the error of a Read that may not wait. It is temporary, so TLS keeps its state over it.
@@ -132,9 +131,7 @@ func (c *Conn) Close() error {
 
 // Lend has the reactor call take whenever bytes may have come, and returns once that reports false. take must read
 // until it meets ErrEmpty, or report false. Nobody else may read meanwhile.
-//
-// uses lists what take goes through for each packet. Among hundreds of connections, none of that stays in the processor's cache.
-func (c *Conn) Lend(class Class, take func() bool, uses ...prefetch.Object) {
+func (c *Conn) Lend(class Class, take func() bool) {
 	r := c.reactor
 	if r == nil {
 		take()
@@ -156,7 +153,6 @@ func (c *Conn) Lend(class Class, take func() bool, uses ...prefetch.Object) {
 			task.Wake()
 		}
 	})
-	task.uses = append(prefetch.Set{prefetch.OfFunc(task.run), prefetch.OfFunc(take), prefetch.Of(&over), prefetch.Of(c)}, uses...)
 	c.setReader(task)
 	task.Wake()
 	<-back

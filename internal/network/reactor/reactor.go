@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/internal/base/cores"
-	"github.com/tallowmere/waybill/internal/base/prefetch"
 )
 
 const (
@@ -136,11 +135,7 @@ func (r *Reactor) run(w *runner) {
 	growStack(0)
 	r.mu.Lock()
 	for t := r.next(w); t != nil; t = r.next(w) {
-		if behind := r.ready.first[t.class]; behind != nil {
-			prefetch.Slice(behind.uses)
-		}
 		r.mu.Unlock()
-		t.uses.Fetch()
 		w.yield(w.since)
 		t.run()
 		r.mu.Lock()
@@ -211,9 +206,6 @@ func (r *Reactor) poll(w *runner, patience time.Duration, rest Rest) {
 	r.looked = r.now()
 	if r.sleeper == w {
 		r.sleeper = nil
-	}
-	for _, e := range ready {
-		prefetch.Struct(r.sockets[e.fd])
 	}
 	for _, e := range ready {
 		if c := r.sockets[e.fd]; c != nil {

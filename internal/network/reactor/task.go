@@ -3,8 +3,6 @@ package reactor
 import (
 	"container/heap"
 	"time"
-
-	"github.com/tallowmere/waybill/internal/base/prefetch"
 )
 
 // Task is a function that a reactor runs whenever it has been woken, and never twice at once. It should not wait.
@@ -13,8 +11,6 @@ type Task struct {
 	reactor *Reactor
 	class   Class
 	run     func()
-	// uses is fetched just before it runs.
-	uses prefetch.Set
 
 	// The reactor's lock guards the rest.
 	woken, running bool

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 
-	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/network/reactor"
 )
 
@@ -24,13 +23,9 @@ func (l adoptable) Accept() (net.Conn, error) {
 func (s *Stream) Join(r *reactor.Reactor) { r.Adopt(s.socket) }
 
 // Lend has the stream's reactor give each small frame's payload to take, which must not wait, and must not keep it. It returns once take
-// has reported false, or the caller must receive what comes next: a large frame, or the stream's end. uses is as for [reactor.Conn.Lend].
-func (s *Stream) Lend(class reactor.Class, take func(payload []byte) (more bool), uses ...prefetch.Object) {
+// has reported false, or the caller must receive what comes next: a large frame, or the stream's end.
+func (s *Stream) Lend(class reactor.Class, take func(payload []byte) (more bool)) {
 	s.releaseLarge()
-	uses = append(uses, prefetch.Of(s), prefetch.Of(s.in), prefetch.OfFunc(take), prefetch.OfFunc(s.source.progress), prefetch.Of(s.account))
-	if paced, plain := s.conn.(*pacedConn); plain {
-		uses = append(uses, prefetch.Of(paced))
-	}
 	s.socket.Lend(class, func() bool {
 		for {
 			frame, err := s.in.Peek(headerBytes)
@@ -50,7 +45,7 @@ func (s *Stream) Lend(class reactor.Class, take func(payload []byte) (more bool)
 				return false
 			}
 		}
-	}, uses...)
+	})
 }
 
 // Offer is SendFrame that does not wait. Unless the frame has gone whole, some goroutine must Drain the stream.

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/run"
@@ -110,7 +109,7 @@ func (st *stream) receive() {
 			sound = st.take(share{}, st.in.Split(frame, nil))
 			roomy = st.hasRoom()
 			return sound && roomy
-		}, prefetch.Of(st), prefetch.Of(&sound), prefetch.Of(&roomy), prefetch.OfChannel(st.writing), prefetch.OfChannel(st.sent))
+		})
 		if sound && roomy {
 			sound = st.take(st.read(&st.in))
 		}
