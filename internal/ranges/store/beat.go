@@ -33,8 +33,8 @@ type beat struct {
 	governor pace.Governor
 	urgency  urgency
 	// The gaps are zero unless the store is busy. They count from synced and sent.
-	syncGap, mailGap     time.Duration
-	beaten, synced, sent time.Duration
+	syncGap, mailGap time.Duration
+	synced, sent     time.Duration
 	// wantsSync says that something waits for the next sync, which will have so many entries.
 	wantsSync bool
 	entries   int
@@ -60,7 +60,7 @@ func (b *beat) add(out *replica.Outgoing, urgent bool) {
 		b.sync(b.store.env.Mono(), true)
 	case out.WantsSync && !b.wantsSync:
 		b.wantsSync = true
-		b.task.WakeAfter(b.syncDue() - b.store.env.Mono())
+		b.task.WakeAfter(b.synced + b.syncGap - b.store.env.Mono())
 	}
 	if !urgent {
 		b.sendLater(addressed...)
@@ -107,7 +107,7 @@ func (b *beat) sendLater(stores ...wire.StoreID) {
 func (b *beat) wantMail() {
 	if !b.wantsMail {
 		b.wantsMail = true
-		b.task.WakeAfter(b.mailDue() - b.store.env.Mono())
+		b.task.WakeAfter(b.sent + b.mailGap - b.store.env.Mono())
 	}
 }
 
@@ -142,10 +142,10 @@ func (b *beat) run() {
 	defer b.store.leave()
 	now := b.store.env.Mono()
 	b.mu.Lock()
-	if b.wantsSync && now >= b.syncDue() {
+	if b.wantsSync && now >= b.synced+b.syncGap {
 		b.sync(now, false)
 	}
-	mailDue := b.wantsMail && now >= b.mailDue()
+	mailDue := b.wantsMail && now >= b.sent+b.mailGap
 	if !mailDue {
 		b.setTimer(now)
 	}
@@ -158,10 +158,10 @@ func (b *beat) run() {
 func (b *beat) setTimer(now time.Duration) {
 	b.task.StopTimer()
 	if b.wantsSync {
-		b.task.WakeAfter(b.syncDue() - now)
+		b.task.WakeAfter(b.synced + b.syncGap - now)
 	}
 	if b.wantsMail {
-		b.task.WakeAfter(b.mailDue() - now)
+		b.task.WakeAfter(b.sent + b.mailGap - now)
 	}
 }
 
@@ -176,9 +176,6 @@ func (b *beat) sync(now time.Duration, urgent bool) {
 	}
 	if b.governor.CallersWait() || b.urgency.prevails {
 		s.cfg.Reactor.Hurry(hurryTime)
-	}
-	if !urgent {
-		b.beaten = now
 	}
 	number, acks := s.env.Syncs.Begin(), b.acks
 	b.synced, b.wantsSync, b.entries, b.acks, b.spareAcks = now, false, 0, b.spareAcks, nil
@@ -218,17 +215,3 @@ func (b *beat) finish(number uint64, acks []replica.Envelope, urgent bool) {
 	}
 	s.post(events)
 }
-
-// syncPhase is how long after the clients' gaps end their commits have mostly been proposed.
-const syncPhase = 2 * time.Millisecond
-
-func (b *beat) syncDue() time.Duration {
-	if b.syncGap == 0 {
-		return b.synced
-	}
-	offset := time.Duration(b.store.env.Clock.Wall()) - b.store.env.Mono() - syncPhase
-	return (b.beaten + 100*time.Microsecond + offset).Truncate(b.syncGap) + b.syncGap - offset
-}
-
-// mailDue leaves mail to the acknowledgements of the next sync.
-func (b *beat) mailDue() time.Duration { return b.sent + b.syncGap*3/2 }
