@@ -55,7 +55,7 @@ func (r *batcher) run(ctx context.Context) {
 	var due []*session
 	var company company
 	// Each kind of wait has its own trial, so that a router which wrongly gives up its gaps still batches.
-	var gaps, holds pace.Gaps
+	gaps, holds := pace.Gaps{}, pace.Gaps{Hasty: true}
 	for last, holding := 0, true; r.pacer.Wait(ctx.Done()); {
 		// A node with time to spare answers so quickly that a crowd would never form.
 		if s := r.first(); holding && last < pace.Crowd && !r.steady.Load() && s != nil && s.unanswered() >= pace.Crowd {
