@@ -22,6 +22,8 @@ const (
 	eagerRate = 750
 	// From pollRate such packets a second, the next comes too soon for a sleep to pay.
 	pollRate = 8000
+	// Packets with more requests than this on average show so many callers that polling would hardly raise their rate.
+	pollRequests = 1.5
 )
 
 // gapMeter works out the gap that the node asks its routers to leave between batches. A packet costs as much as
@@ -52,15 +54,17 @@ func (m *gapMeter) note(now time.Duration, lastPeriod *int64, requests int, stea
 
 // decide takes the counts of the last seconds.
 func (m *gapMeter) decide(seconds float64) reactor.Rest {
-	streams, unpaced := m.streams.Swap(0), float64(m.unpaced.Swap(0))/seconds
+	streams, requests, unpaced := m.streams.Swap(0), float64(m.requests.Swap(0))/seconds, float64(m.unpaced.Swap(0))/seconds
 	gap := min(time.Duration(streams)*time.Second/packetRate, longestGap).Truncate(shortestGap)
-	if float64(m.requests.Swap(0))/seconds < busyRate {
+	if requests < busyRate {
 		gap = 0
 	}
 	crowded, rest := gap > 0 && streams > crowdedStreams, reactor.Asleep
 	switch {
 	case unpaced >= max(pollRate, eagerRate*float64(streams)):
-		rest = reactor.Polling
+		if requests <= pollRequests*unpaced {
+			rest = reactor.Polling
+		}
 	case crowded && unpaced >= packetRate:
 		rest = reactor.InRounds
 	}

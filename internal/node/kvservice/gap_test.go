@@ -31,13 +31,15 @@ func TestOnlyABusyNodeWithManyRoutersAsksForGaps(t *testing.T) {
 
 func TestReactorRestsAsItsRoutersSend(t *testing.T) {
 	for name, c := range map[string]struct {
-		routers, perSecond int
-		steady             bool
-		wanted             reactor.Rest
+		// Each batch has one request, and so many more.
+		routers, perSecond, more int
+		steady                   bool
+		wanted                   reactor.Rest
 	}{
 		"a lone caller":                   {routers: 1, perSecond: 3000, wanted: reactor.Asleep},
 		"callers that wait":               {routers: 1, perSecond: 12_000, wanted: reactor.Polling},
-		"as many, each with a router":     {routers: 12, perSecond: 12_000, wanted: reactor.Polling},
+		"many callers that wait":          {routers: 1, perSecond: 12_000, more: 2, wanted: reactor.Asleep},
+		"callers with a router each":      {routers: 12, perSecond: 12_000, wanted: reactor.Polling},
 		"routers that leave gaps":         {routers: 9, perSecond: 9000, steady: true, wanted: reactor.Asleep},
 		"some slow routers":               {routers: 40, perSecond: 12_000, wanted: reactor.Asleep},
 		"many slow routers":               {routers: 300, perSecond: 12_000, wanted: reactor.InRounds},
@@ -49,7 +51,7 @@ func TestReactorRestsAsItsRoutersSend(t *testing.T) {
 		periods := make([]int64, c.routers)
 		for i := range c.perSecond {
 			now := time.Duration(i) * time.Second / time.Duration(c.perSecond)
-			m.note(now, &periods[i%c.routers], 1, c.steady, func(r reactor.Rest, _ time.Duration) { rest = r })
+			m.note(now, &periods[i%c.routers], 1+c.more, c.steady, func(r reactor.Rest, _ time.Duration) { rest = r })
 		}
 		require.Equal(t, c.wanted, rest, name)
 	}
