@@ -25,7 +25,7 @@ the nodes' own code; the kernel and the network's tunnel, which is nearly all se
 | Phase | Took | Limit | Half, 90%, last | Code | Sending | Disk | Stolen | Idle | What it waited for, and why the last were last |
 |---|---|---|---|---|---|---|---|---|---|
 | Split into 60,000 | 19 | 1.7 (a) | One node does it | 5 | 13 | 1 | 10 | 70 | Commits: 128 splits at a time, of 35 ms each |
-| Load, 11 GB | 42 | 4.4 (b) | 21, 26, 40, by import | 8 | 15 | 1 | 10 | 66 | A slower machine. Every import deals tasks to all nodes, and node 1 or 17 ended 22 of the 32 large ones |
+| Load, 11 GB | 42 | 4.4 (b) | 22, 26, 40, by import | 8 | 15 | 1 | 10 | 66 | A slower machine. Every import deals tasks to all nodes, and node 1 or 17 ended 22 of the 32 large ones |
 | Traffic | 318 | Given | All together | 20 | 26 | 1 | 12 | 41 | See the next table |
 | Full backup, 10 GB | 72 | 1.8 (b); 29 (c) | 62, 66, 71 | 20 | 25 | 1 | 13 | 40 | 15 s for two visits to every range, 256 at a time. Then `backup_rate`, on the 24 nodes with leases. The last had 24 tasks, against 21 |
 | Incremental, 1.4 GB | 29 | 0.5 (d); 4 (c) | 26, 26, 26 | 19 | 27 | 1 | 11 | 43 | 20 s to record the link in every range, from node 1 |
@@ -49,7 +49,7 @@ the nodes' own code; the kernel and the network's tunnel, which is nearly all se
 The nodes used 65 cores, for 35,500 row operations a core-second, and the clients 53. A node sent 20,000 packets a second, one for every three requests.
 Its CPU went to system calls (19%), the store's loop (19), compactions (12), gets (11), commits' evaluation (6) and scans (5).
 
-All clients had much the same tail, so it was the nodes': hosts robbed them in turn, nodes called themselves slow 150 times in 20 minutes, and about six held no leases at any time.
+All clients had much the same tail, so it was the nodes': hosts robbed them in turn, nodes called themselves slow about 150 times in a quarter of an hour, and about six held no leases at any time.
 The transactions' tail is that of the hottest keys, whose locks visit the clients one after another.
 
 ## Hard cases
@@ -61,12 +61,44 @@ The transactions' tail is that of the hottest keys, whose locks visit the client
 | 100 ms more on a node's link, for 15 s | The slowest probe took 0.2 s, and the reads' p99 was over 0.1 s for two seconds |
 | A disk capped at 20 operations a second | The worst fault: 3.9 s, and a reads' p99 over 0.4 s for seven seconds |
 | New client handles | Their first second has a median of 0.4 to 0.7 s, while they learn 60,000 routes |
-| 2.6 M requests/s | Answered, with a p99 of 3.9 s. **Two ranges were away for 100 s.** Node 1 had left probation in a pause of the traffic (bug 2500), was handed their leases, and was too far behind to serve or to step down |
+| 2.6 M requests/s | Answered, with a p99 of 3.9 s. **Two ranges were away for 100 s.** Node 1 had left probation in a pause of the traffic ([bug 2500](../bugs/2500-robbed-node-took-leases-in-pauses.md)), was handed their leases, and was too far behind to serve or to step down |
 | 3.5 M requests/s, for 10 s | 3.4 M were answered, with a p99 of 2 s. The clients' machines were full, and the servers' two thirds |
-| 260 M shipments, with 4.6 GiB of memory a node | **The load failed on a full disk,** with the others 40% full. The split had dealt nodes 2,900 to 12,500 replicas each (bug 2501) |
+| 260 M shipments, with 4.6 GiB of memory a node | **The load failed on a full disk,** with the others 40% full. The split had dealt nodes 2,900 to 12,500 replicas each ([bug 2501](../bugs/2501-large-split-dealt-unevenly.md)) |
 | `hedged_reads` off and on, in turns of 12 s | A quarter of all gets wait for a write while it is on, which adds 0.5 to 1 ms to the median. About 120 hedges a second were answered |
 
 ## The second run's question
 
 **Do the fixes that the first table led to bring the jobs near their limits, and does the full rate hold on data that is three times the memory?** The first run never reached that data.
 It takes the same machines, since the first table is its baseline.
+
+## The second table
+
+One run of `d99e7b06`, with the same job for 260 s, on other machines. It has [more ranges at once and no tasks for slow nodes](../decisions/jobs-on-a-fleet.md), hedges by default, and imports as separate runs.
+The restores had `5cd7385a`. Hosts took 13% of the servers' time, and 63% from one. No answer was wrong and no request failed. The limits are the first table's, and [these commands](../../docs/fleet.md#where-the-time-goes) give the rest.
+
+| Phase | Before | Took | Limit | Half, 90%, last | Code | Sending | Disk | Stolen | Idle | What it waited for, and why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Split | 19 | 8.2 | 1.7 | One node does it | 7 | 14 | 1 | 8 | 70 | Commits, 480 at a time |
+| Load | 42 | 26 | 4.4 | 20, 25, 26, by import | 8 | 18 | 1 | 8 | 63 | No tail. Each client sends one import at a time, and uploads it before any node ingests |
+| Traffic | 318 | 260 | Given | All together | 17 | 24 | 1 | 13 | 45 | See below |
+| Full backup | 72 | 51 | 1.8; 29 | Not recorded | 17 | 24 | 1 | 13 | 45 | `backup_rate`, on the nodes with leases |
+| Incremental, 1.5 GB | 29 | 12 | 0.5; 4 | 9.5, 11, 11 | 18 | 23 | 1 | 11 | 47 | 3 s to record the link, then `backup_rate`. The last had 25 tasks, against 20 |
+| Import until held | 24 | 25 | 0.5; 9 | 23, 24, 24 | 18 | 25 | 1 | 16 | 40 | Sorting 8.7 s, since 32 files on 26 nodes give some two. Then `import_rate` |
+| Its abort | 18 | 3.7 | 0.2; 5 | One node drives it | 18 | 23 | 1 | 15 | 43 | Commits. Clearing is now cheaper than that rate assumed |
+| Import that commits | 57 | 30 | 0.5; 12 | 20, 20, 21 | 17 | 24 | 1 | 10 | 47 | Sorting 5.5 s, `import_rate` 14, and steps in the ranges 10.5 |
+| Purge, 15 M rows | 113 | 130 | 4 | All together | 17 | 23 | 1 | 12 | 47 | The workload, as before, and its slowest client |
+| Restore inside the import | 18 | 13 | 3.1 | 9, 11, 13 | 6 | 14 | 1 | 10 | 70 | A slower machine, whose tasks took twice the mean |
+| Restore to the end | 14 | 21 | 4 | 8, 11, 20 | 5 | 11 | 0 | 8 | 76 | A robbed machine that had been dealt leases. Its tasks took 12.6 s, against 2.7 |
+
+| Requests, ms | Median | Slowest 1% | Slowest 1% of a client with room, in its median 10 s |
+|---|---|---|---|
+| The bare echo | 6.5 | 51 | |
+| Reads | 10.6, of which 0.6 on the holder | 1,278 | 37 to 45, where the first run had 74 |
+| Transactions | 40, of which 18 on the holder | 1,589 | Not extracted |
+
+**The clients set this run's tail, and its report says so.** Hosts took 23 to 43% from four of their machines, which were short of CPU in 83 to 183 of the 260 seconds. The nodes used 55 cores, for 41,700 row operations a core-second.
+
+| The slowest probe, s | Paused | Killed | Slow link | Capped disk |
+|---|---|---|---|---|
+| First run | 2.1 | 2.3 | 0.2 | 3.9 |
+| Second, with `quick_failover` on | 0.11 | 0.35 | 0.78 | 2.2 |
