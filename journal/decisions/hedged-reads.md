@@ -37,22 +37,39 @@ The nodes' CPU varies too much between runs to show a change of 3%. `noisy` and 
 
 In simulated time, with round trips of 0.2 ms, a kill and a pause give a p99.9 of 0.6 ms, against 1,756 (`TestReadsDoNotWaitForAKilledOrPausedHolder`).
 
-## Why it is off
+## Under load
 
-The main job at machine size gains little. These are three runs each, on a quiet machine.
+The first version hid no fault in the main job, and was left off. Its reads had a p99 of 918, 963 and 668 ms over the whole run, against 917, 1,036 and 967 without hedges.
 
-| | With hedges | Beside it |
-|---|---|---|
-| Requests a core-second | 40,824; 40,923; 42,071 | 40,561; 41,826; 43,216 at `7f87533c` |
-| Reads' p99 in the calm seconds, ms | 9.8; 9.9; 9.5 | 10.2; 9.0; 8.4 at `7f87533c` |
-| Reads' p99 over the whole run, ms | 918; 963; 668 | 917; 1,036; 967 with the setting off |
+The causes were measured in a small main job: 30,000 requests/s for 30 s, with 450 ranges, on three cores for the nodes and two for four handles. Each process noted its probes four times a second.
+The machine was shared, and these are single runs, without [permits](slow-machines.md).
 
-The cause was not measured. By reading, these are the likely ones, in order. The probes `read_hedged`, `hedge_lacked_budget` and `hedged_read_answered` would tell the first three apart.
+| Suspect | What the probes showed |
+|---|---|
+| Each read has one try at a token | **The main cause, and worse than guessed: the budget was empty before the fault.** A busy node always has late reads that its own answer beats. Of a handle's reads in the kill, three in four found no token |
+| Hedges are not batched | Second. Hedges raised the clients' CPU by 40% and the nodes' by 13%, though only half of the reads were answered so. Relays hedged the same reads again |
+| Parts, and entries that only one follower has | Few reads, but each kept its token for 100 ms |
+| `DB.Go` fills up | No: at most 4,600 goroutines. At full size that is still possible in a failover of 1.8 s |
+| Not guessed: a node that is cut off from its peers alone | It goes on speaking, so it never counted as stalled. Its credit filled, and a read that is never sent is never late |
 
-1. **A read has one try at a hedge.** One that finds no token or no credit then waits for the failover. At 5 ms each, 256 tokens carry 50,000 hedges a second, and far fewer once some are slow or declined.
-2. **Hedges are not batched.** Each has its own packet, and a round of questions in its range, where a holder's get is a share of one packet. A loaded cluster has no cores for that.
-3. **A part leaves its keys to the holder,** and a dead node leaves many undecided.
-4. **Stalled transactions fill the 16,384 places of `DB.Go`,** and reads then wait to start. Spare places are not added while callers wait.
+| Change | Reads' p99 | Hedges answered a second, in the kill | CPU then, against calm: nodes; clients |
+|---|---|---|---|
+| None | 815 ms | 8,000 | 113%; 140% |
+| Reads are diverted, the session hedges, and followers wait without a goroutine | 45 ms | 15,300 | 100%; 123% |
+
+- **Diverting.** Once a holder has stalled, a read goes to a follower in the first place, in the router's ordinary packets. All routers prefer the same follower of a range.
+- **Evidence in place of tokens.** A hedge is free if the follower has spoken since the holder stalled. If all nodes or the client stand still, nobody has. Half of the tokens are kept for reads that are very late.
+- **No caller wakes.** The session's timer sends the second copy, and tries again later if it may not.
+
+A round of questions for all of a store's ranges was not built. With permits, hedges only bridge about 100 ms.
+
+Three faults showed once hedges were on everywhere:
+
+| Fault | Fix |
+|---|---|
+| Answers crossed a slow link two or three times | A follower leaves values of over 64 KiB to the holder, and nothing is late [while answers trickle in](../bugs/1931-queued-answers-asked-for-again.md) |
+| A hedge that reached the new holder was answered like any read, so its router went on asking the old one first | The router takes such an answer as news of the lease |
+| On 30 nodes, a quarter of all gets waited under H4: a commit took 20 ms there, so a hot key always had a write of over 5 ms in flight | A holder passes a write for 25 ms. So that hedges do not wait five times as long, a follower holds back only a get whose own row is young |
 
 ## Turning it on
 
@@ -67,9 +84,9 @@ H4 and H6 bind the holder, and a setting reaches nodes one by one. A follower th
 
 ## What H4 covers
 
-The prototype changed only the holder's choice of a timestamp. A transaction's second read names its own, and ignored a write in flight above that, since nobody had heard of it. It now waits for one that is over 5 ms old.
+The prototype changed only the holder's choice of a timestamp. A transaction's second read names its own, and ignored a write in flight above that, since nobody had heard of it. It now waits for one that a follower may show.
 
-A follower keeps no time for each entry, only that of the last one to arrive, which its loop has at hand. It reads first, and then holds the answer back. Waiting first would never end on a busy range.
+A follower keeps no time for each entry, only that of the last one to arrive, and the floor that it had a while before. It reads first, and then holds the answer back. Waiting first would never end on a busy range.
 
 ## Vouching
 
@@ -88,13 +105,13 @@ Seals need nothing new: a party relies on one only once it has all that was in t
 ## Which reads
 
 The answer's timestamp is the floor, which in an idle range may be days old. A caller that read other keys as of it would miss its own last write. So only a caller that goes on from no timestamp hedges a read of the present.
-That is Go's `Get`, `GetMany` and `Scan`, and the batched stream's. A get over HTTP or `KV` may be the first read of a transaction, and stays with the holder.
+That is Go's `Get`, `GetMany` and `Scan`, and the batched stream's. A get over HTTP or `KV` may be the first read of a transaction, so its caller must say `waybill-any-time`. That is a header, which an earlier node ignores, where it would refuse a field.
 
 `GetMany` reads again where a floor is below its newest row, and only the holder can answer that. Two rounds that find the same rows would not do: a write may lie in the frozen holder's memory, with an earlier timestamp than a row that was seen.
 
 ## When a read is late
 
-A stream has one timer, and wakes only the callers of late reads. Once a node has been silent for a late read, further ones are hedged at once, until it speaks.
+A stream has one timer. A node has stalled once it has been silent for a late read, and until it speaks.
 
 | The limit | What happened |
 |---|---|
@@ -104,19 +121,24 @@ A stream has one timer, and wakes only the callers of late reads. Once a node ha
 
 A router may have 256 hedges out, and earns four a second. One that comes first and promptly earns one and a half, so hedging goes on while two in three do. With all nodes frozen for 30% of the time, 6% of 5,000 reads were hedged, nearly all from the first 256.
 
+## The thin clients
+
+Their node hedges for them, which is no help if that node is the slow one. So they send a late read to a second node too, by the same rule and with 32 tokens, but not before 5 ms.
+A node that has been outrun is passed over until it answers that read. Python's and Java's second copy is refused in place of a large answer. TypeScript reads only the body of the response that begins first.
+
 ## Tests
 
 | | |
 |---|---|
 | 186 seeds with short pauses | No violation in about 28,000 answered hedges |
 | [The search of real stores](search.md), one move deep | No loss. Two more endings hedge every write and read. One has a write of whose commit the holder never hears |
-| 22 planted bugs | All caught |
+| 24 planted bugs | All caught |
 
 At first the seeds missed a holder without H4: the workload seldom reads a key just as it is written. So both clients now keep reading a rising counter.
 The search missed the lack of H6 at first too. A follower's question carries its log's position, by which the old disk was found. The history needs a question that leaves before the write arrives.
 
 ## Not built
 
-- Python, Java and TypeScript do not hedge themselves, so they wait if the node that they ask is the slow one.
+- The thin clients' reads of several keys first take a time from the holders, so they wait for a failover. Their transactions wait for the node timeout if their own node is the silent one.
 - An entry that only one follower has, and a part, leave the read to the holder.
 - A follower could answer a read of the past without asking anyone, but it might have missed a recovery's new era.
