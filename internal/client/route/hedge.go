@@ -154,16 +154,17 @@ func (s *session) hedge(id uint64, w *waiter, now time.Duration) {
 	if w.hedgeAt = never; w.asked[1] != 0 {
 		return
 	}
-	req := w.request.Hedge()
-	f, age := r.follower(req, s.link.store, w.to.store, w.asked[0]), now-w.left
-	if w.hedgeAt = now + max(age/2, limit/2); f.store == 0 {
-		return
-	}
-	kept := float64(keptHedges)
-	if s.stalled() || age >= faultFactor*limit {
+	age, stalled, kept := now-w.left, s.stalled(), float64(keptHedges)
+	if w.hedgeAt = now + max(age/2, limit/2); stalled || age >= faultFactor*limit {
 		kept = 0
 	}
-	if !f.outlasts(s) && !r.hedger.spend(now, kept) {
+	// Under overload most reads are late, and must not even be decoded.
+	if !stalled && !r.hedger.spend(now, kept) {
+		return
+	}
+	req := w.request.Hedge()
+	f := r.follower(req, s.link.store, w.to.store, w.asked[0])
+	if f.store == 0 || stalled && !f.outlasts(s) && !r.hedger.spend(now, kept) {
 		return
 	}
 	done := func(resp *wire.Response) {
