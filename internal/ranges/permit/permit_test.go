@@ -112,6 +112,8 @@ func TestOneStallDoesNotLengthenPermits(t *testing.T) {
 		require.Equal(t, shortest, lengthAfter(time.Millisecond))
 		require.Equal(t, shortest, lengthAfter(200*time.Millisecond))
 		require.Equal(t, trips*100*time.Millisecond, lengthAfter(100*time.Millisecond))
+		require.InDelta(t, trips*highestPeak/2, lengthAfter(time.Millisecond), float64(time.Millisecond))
+		time.Sleep(peakHalfLife)
 		require.Equal(t, shortest, lengthAfter(time.Millisecond))
 	})
 }

@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -18,6 +19,8 @@ const (
 	shortest = 60 * time.Millisecond
 	// A permit lasts at least so many round trips, so that one which is renewed in its margin does not lapse.
 	trips = 6
+	// Round trips between starved stores vary widely, so a long one goes on counting for a while, up to highestPeak.
+	highestPeak, peakHalfLife = 50 * time.Millisecond, time.Second
 	// These are shares of the length: the margin, and the least times between requests that ride, that are prompt, and that go by Spare too.
 	marginShare, riderShare, promptShare, spareShare = 3, 8, 6, 2
 )
@@ -35,6 +38,8 @@ type taking struct {
 	// trip is the shorter of the last two round trips, since one stall of either store says nothing of the link.
 	// The later of them ended at timed.
 	trip, lastTrip, timed time.Duration
+	// peak is the longest such trip of late.
+	peak time.Duration
 }
 
 // Permit returns the latest that the other store has given.
@@ -65,7 +70,7 @@ func (p *Pair) length() time.Duration {
 	if !p.book.On() {
 		return liveness.Period
 	}
-	return min(max(trips*p.taking.trip, shortest), liveness.Period)
+	return min(max(trips*max(p.taking.trip, p.taking.peak), shortest), liveness.Period)
 }
 
 func (p *Pair) askNow() {
@@ -155,5 +160,7 @@ func (t *taking) time(sent, now, held time.Duration) {
 	if t.timed == 0 {
 		t.lastTrip = trip
 	}
-	t.trip, t.lastTrip, t.timed = min(trip, t.lastTrip), trip, now
+	t.trip, t.lastTrip = min(trip, t.lastTrip), trip
+	faded := time.Duration(float64(t.peak) * math.Exp2(-(now-t.timed).Seconds()/peakHalfLife.Seconds()))
+	t.peak, t.timed = max(faded, min(t.trip, highestPeak)), now
 }

@@ -171,7 +171,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 		return
 	}
 	r.election.due, r.election.backoff, r.election.auditDue, r.election.backed = 0, 0, 0, leader
-	r.election.successor, r.election.releasedBy = 0, 0
+	r.election.successor, r.election.releasedBy, r.ousting.candidate = 0, 0, 0
 	r.turn.end()
 	r.setHint(id)
 	if r.Unsound() {
@@ -268,7 +268,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 		due = min(due, e.releases.due, r.enforceRelease(now))
 	}
 	r.auditIfLonely(now)
-	if due = min(due, e.auditDue); now < e.due {
+	if due = min(due, e.auditDue, r.checkCandidate(now)); now < e.due {
 		return min(due, e.due)
 	}
 	r.setHint(lease.ID{})

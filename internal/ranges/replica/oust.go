@@ -32,8 +32,10 @@ type ousting struct {
 	// term is that of this replica's poll, or zero if it has given that up. The term of against is zero if it backed nobody.
 	term    uint64
 	against lease.ID
-	// next is the earliest time for another poll.
-	next time.Duration
+	// next is the earliest time for another poll, unless that is against the candidate which this replica has promised its vote.
+	// That one is looked after from check on.
+	next, check time.Duration
+	candidate   wire.StoreID
 }
 
 func (o *ousting) mark(poll *wire.RangeMessage) {
@@ -99,7 +101,7 @@ func (r *Replica) mayOust(store wire.StoreID) bool {
 func (r *Replica) oust(store wire.StoreID, least lease.Standing) {
 	o, now := &r.ousting, r.env.Mono()
 	silent := r.desc().ReplicaOn(store)
-	if silent == nil || now < o.next || !r.mayOust(store) {
+	if silent == nil || now < o.next && store != o.candidate || !r.mayOust(store) {
 		return
 	}
 	against, bound := r.backing.Bound()
@@ -118,6 +120,7 @@ func (r *Replica) oust(store wire.StoreID, least lease.Standing) {
 		against = lease.ID{Holder: store}
 	}
 	polledToOust.Hit()
+	o.candidate = 0
 	o.term, o.against, o.next = r.group.Status().Term+1, against, now+pollTime
 	r.election.giveWay(now, campaignGap)
 	r.openBallot()
@@ -158,9 +161,25 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 	case bound && !r.revoke():
 		return false
 	}
-	o.term, o.next = 0, now+r.stretched(campaignGap)
+	o.term, o.next, o.candidate, o.check = 0, now+r.stretched(campaignGap), candidate, now+pollTime
+	r.unusual = true
 	r.election.due = now + electionTime
 	return true
+}
+
+// checkCandidate is for a replica that backs nobody. Where one store stalls, the candidate against it may do so too.
+// It returns when it should next be called.
+func (r *Replica) checkCandidate(now time.Duration) (due time.Duration) {
+	o := &r.ousting
+	if o.candidate == 0 || now >= r.election.due {
+		o.candidate = 0
+		return Never
+	}
+	if now >= o.check {
+		o.check = now + pollTime
+		r.suspect(o.candidate, lease.LastResort)
+	}
+	return o.check
 }
 
 // answerIfSilent takes a poll again once the store that it is against has been found silent here too.

@@ -365,3 +365,20 @@ func TestLapseDoesNotSendAwayACallThatHasWaitedLong(t *testing.T) {
 		require.Equal(t, "old", Value(<-read))
 	})
 }
+
+func TestVoterStandsItselfIfTheCandidateFallsSilentToo(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if from == 3 && isRaft(m, raftpb.MsgPreVoteResp) {
+				c.Cut(2, true)
+				c.Cut(1, false)
+			}
+			return true
+		})
+		time.Sleep(time.Second)
+		c.Cut(1, true)
+		c.Start(2, against(1, Get("k", 0)))
+		time.Sleep(30 * time.Millisecond)
+		require.Less(t, timed(func() { insist(c, 0, 3, Put("k", "new")) }), 150*time.Millisecond)
+	})
+}
