@@ -62,6 +62,8 @@ type Pair struct {
 	support lease.Peer
 
 	held atomic.Pointer[lease.Permit]
+	// heard is when anything last came from the store.
+	heard atomic.Int64
 	// askAgain is the time before which another prompt request would be of no use.
 	askAgain atomic.Int64
 	// asking and watched say that the book's task has work here, and owing that an answer waits for a packet.
@@ -100,7 +102,7 @@ func (b *Book) With(store wire.StoreID) *Pair {
 		return p
 	}
 	p := &Pair{book: b, store: store, support: b.cfg.Support(store)}
-	p.held.Store(&lease.Permit{Margin: shortest / marginShare})
+	p.held.Store(&lease.Permit{Margin: leastMargin})
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	pairs := maps.Clone(*b.pairs.Load())

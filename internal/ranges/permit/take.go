@@ -14,15 +14,17 @@ import (
 var askedAtOnce = probe.New("permit_asked_for_in_own_packet")
 
 const (
-	// shortest is a permit's length between prompt stores. A failover takes about as long. A shorter one would need packets
-	// of its own at a light load, where those of replication are some 30 ms apart.
-	shortest = 60 * time.Millisecond
-	// A permit lasts at least so many round trips, so that one which is renewed in its margin does not lapse.
+	// shortest is a permit's length between prompt and busy stores. A failover takes about as long. Where packets are rare, it
+	// would need packets of its own. So it is as much longer as the last request is old, up to mostAdded.
+	shortest, mostAdded = 55 * time.Millisecond, 25 * time.Millisecond
+	// A permit in use is renewed when half of its round trips are left, and no later than leastMargin before its end.
+	leastMargin = 10 * time.Millisecond
+	// A permit lasts at least so many round trips.
 	trips = 6
 	// Round trips between starved stores vary widely, so a long one goes on counting for a while, up to highestPeak.
 	highestPeak, peakHalfLife = 50 * time.Millisecond, time.Second
-	// These are shares of the length: the margin, and the least times between requests that ride, that are prompt, and that go by Spare too.
-	marginShare, riderShare, promptShare, spareShare = 3, 8, 6, 2
+	// These are shares of the length: the least times between requests that ride, that are prompt, and that go by Spare too.
+	riderShare, promptShare, spareShare = 8, 6, 2
 )
 
 // taking is this store's side of the permits that it gets.
@@ -70,8 +72,10 @@ func (p *Pair) length() time.Duration {
 	if !p.book.On() {
 		return liveness.Period
 	}
-	return min(max(trips*max(p.taking.trip, p.taking.peak), shortest), liveness.Period)
+	return max(p.taking.tripsTime(), shortest)
 }
+
+func (t *taking) tripsTime() time.Duration { return min(trips*max(t.trip, t.peak), liveness.Period) }
 
 func (p *Pair) askNow() {
 	askedAtOnce.Hit()
@@ -101,7 +105,8 @@ func (p *Pair) askNow() {
 }
 
 func (p *Pair) request(now time.Duration, prompt bool) *wire.PermitRequest {
-	t, length := &p.taking, p.length()
+	t := &p.taking
+	length := max(p.length(), shortest+min(now-t.asked, mostAdded))
 	if epoch := p.support.Grant().Epoch; epoch != t.epoch {
 		t.epoch, t.heeded = epoch, 0
 	}
@@ -135,7 +140,7 @@ func (p *Pair) take(a *wire.PermitAnswer, spare bool) (awaited bool) {
 	t.heeded = max(t.heeded, a.Revocations)
 	t.time(sent, now, time.Duration(a.Held))
 	// The two monotonic clocks may differ by 2%.
-	old, next := p.held.Load(), &lease.Permit{Epoch: a.Epoch, Until: sent + length/50*49, Margin: length / marginShare, Ceiling: a.Ceiling}
+	old, next := p.held.Load(), &lease.Permit{Epoch: a.Epoch, Until: sent + length/50*49, Margin: max(min(t.tripsTime(), length)/2, leastMargin), Ceiling: a.Ceiling}
 	if next.Until > old.Until {
 		t.bySpare = spare
 	}

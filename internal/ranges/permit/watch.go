@@ -37,8 +37,9 @@ type watch struct {
 	// silent says that the store was found so, and has not been heard since.
 	silent  bool
 	waiting []func(silent bool)
-	// told have been asked to watch too.
-	told []wire.StoreID
+	// others are to watch too, and the first told of them know. Most watches end within a round trip, and need not tell them.
+	others []wire.StoreID
+	told   int
 }
 
 // Watch finds out whether a store is silent, and has some others begin to do the same. done must not block, and may be called before Watch returns.
@@ -56,8 +57,11 @@ func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent
 	}
 	w.ends = now + watchTime
 	p.watched.Store(true)
-	others = slices.DeleteFunc(slices.Clone(others), func(other wire.StoreID) bool { return slices.Contains(w.told, other) })
-	w.told = append(w.told, others...)
+	for _, other := range others {
+		if !slices.Contains(w.others, other) {
+			w.others = append(w.others, other)
+		}
+	}
 	silent := p.silent(now)
 	if !silent {
 		w.waiting = append(w.waiting, done)
@@ -66,9 +70,6 @@ func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent
 	if begins {
 		b.task.Wake()
 	}
-	for _, other := range others {
-		b.cfg.Send(other, &wire.PermitNote{Suspect: store})
-	}
 	if silent {
 		done(true)
 	}
@@ -76,10 +77,10 @@ func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent
 
 // Heard says that something has come from a store.
 func (b *Book) Heard(store wire.StoreID) {
-	if now := int64(b.cfg.Mono()); now >= b.heard.Swap(now)+int64(stillTime) {
+	p, now := b.With(store), int64(b.cfg.Mono())
+	if p.heard.Store(now); now >= b.heard.Swap(now)+int64(stillTime) {
 		b.resumed.Store(now)
 	}
-	p := b.With(store)
 	if !p.watched.Load() {
 		return
 	}
@@ -91,6 +92,11 @@ func (b *Book) Heard(store wire.StoreID) {
 	for _, done := range waiting {
 		done(false)
 	}
+}
+
+// HeardSince reports whether anything has come from a store since a monotonic time.
+func (b *Book) HeardSince(store wire.StoreID, since time.Duration) bool {
+	return b.With(store).heard.Load() >= int64(since)
 }
 
 // Silent reports whether a watch finds a store so at present.
@@ -112,7 +118,7 @@ func (b *Book) Unheard(store wire.StoreID) bool {
 	return p.watch.silent
 }
 
-func (p *Pair) patience() time.Duration { return max(p.length(), p.giving.length) / patienceShare }
+func (p *Pair) patience() time.Duration { return max(p.length(), p.giving.length-mostAdded) / patienceShare }
 
 func (p *Pair) silent(now time.Duration) bool {
 	w := &p.watch
@@ -150,6 +156,10 @@ func (p *Pair) look() {
 	if silent || over {
 		waiting, w.waiting = w.waiting, nil
 	}
+	var untold []wire.StoreID
+	if w.credit >= lookGap {
+		untold, w.told = w.others[w.told:], len(w.others)
+	}
 	pause := lookGap
 	if left := p.giving.until - now; left > 0 {
 		pause = min(pause, left)
@@ -160,6 +170,9 @@ func (p *Pair) look() {
 	}
 	if hail {
 		p.book.cfg.Send(p.store, &wire.PermitNote{Hail: true})
+	}
+	for _, other := range untold {
+		p.book.cfg.Send(other, &wire.PermitNote{Suspect: p.store})
 	}
 	for _, done := range waiting {
 		done(silent)

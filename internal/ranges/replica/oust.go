@@ -21,14 +21,16 @@ var (
 	revokedLease = probe.New("backing_revoked")
 )
 
-// pollTime is how long a poll is left to have its effect.
-const pollTime = 30 * time.Millisecond
+const (
+	// leastSilence is less than a caller waits before it says that a store is silent. One that was heard since then is not.
+	leastSilence = 10 * time.Millisecond
+	// pollTime is how long a poll is left to have its effect.
+	pollTime = 30 * time.Millisecond
+)
 
 type ousting struct {
-	// watching says that the store will tell whether the holder is silent, and heard is when it last found that it was not.
-	// Both may be used on any goroutine.
+	// watching says that the store will tell whether the holder is silent. It may be used on any goroutine.
 	watching atomic.Bool
-	heard    atomic.Int64
 	// term is that of this replica's poll, or zero if it has given that up. The term of against is zero if it backed nobody.
 	term    uint64
 	against lease.ID
@@ -53,7 +55,7 @@ func (r *Replica) holdsAgainst(route *wire.Route, c *holder.Call) bool {
 		return false
 	}
 	c.Began = cmp.Or(c.Began, r.env.Mono())
-	if r.ousting.heard.Load() >= int64(c.Began) {
+	if r.env.Permits.HeardSince(store, c.Began-leastSilence) {
 		return false
 	}
 	r.suspect(store, lease.Fit)
@@ -75,8 +77,6 @@ func (r *Replica) suspect(store wire.StoreID, least lease.Standing) {
 	r.env.Permits.Watch(store, others, func(silent bool) {
 		if silent {
 			r.urgent.Store(true)
-		} else {
-			r.ousting.heard.Store(int64(r.env.Mono()))
 		}
 		r.ousting.watching.Store(false)
 		r.env.Host.Post(r, func() {

@@ -29,6 +29,9 @@ func onPermittedRange(t *testing.T, voters int, test func(*Cluster)) {
 	})
 }
 
+// callersPatience is how long a client waits before it turns to a follower.
+const callersPatience = 15 * time.Millisecond
+
 func against(store wire.StoreID, req *wire.Request) *wire.Request {
 	req.Silent = store
 	return req
@@ -37,7 +40,7 @@ func against(store wire.StoreID, req *wire.Request) *wire.Request {
 // despite gives a request to a follower as a client does that has no answer from a store, and follows it to a new holder.
 func despite(c *Cluster, silent, follower wire.StoreID, req *wire.Request) *wire.Response {
 	c.T.Helper()
-	time.Sleep(time.Millisecond) // What the store had sent has arrived.
+	time.Sleep(callersPatience)
 	r := <-c.Start(follower, against(silent, req))
 	if r.Redirect && len(r.Routes) > 0 && r.Routes[0].Holder != 0 && r.Routes[0].Holder != silent {
 		r = <-c.Start(r.Routes[0].Holder, req)
@@ -68,8 +71,8 @@ func TestSilentHolderIsReplacedWithinAPermit(t *testing.T) {
 			unwanted := c.Route("t").Term
 			read := c.Must(Get("k", 0)).Timestamp
 			c.Cut(1, true)
-			require.Less(t, timed(func() { require.Greater(t, despite(c, 1, 2, Put("k", "new")).Timestamp, read) }), 70*time.Millisecond)
-			require.Less(t, timed(func() { despite(c, 1, 3, Put("m", "new")) }), 10*time.Millisecond, "the store is known to be silent")
+			require.Less(t, timed(func() { require.Greater(t, despite(c, 1, 2, Put("k", "new")).Timestamp, read) }), 90*time.Millisecond)
+			require.Less(t, timed(func() { despite(c, 1, 3, Put("m", "new")) }), callersPatience+10*time.Millisecond, "the store is known to be silent")
 			c.Cut(1, false)
 			time.Sleep(time.Second)
 			require.Equal(t, "new", Value(c.Must(Get("k", 0))))
@@ -84,7 +87,7 @@ func TestHolderThatOneFollowerHearsKeepsItsLease(t *testing.T) {
 		require.Less(t, timed(func() {
 			require.Equal(t, wire.StoreID(1), (<-c.Start(2, against(1, Get("k", 0)))).Routes[0].Holder)
 		}), time.Millisecond)
-		time.Sleep(time.Millisecond)
+		time.Sleep(callersPatience)
 		c.Sever(1, 2, true)
 		requireSentAway(c, 2, against(1, Get("k", 0)))
 		c.Sever(1, 2, false)
@@ -147,7 +150,7 @@ func TestFollowersThatPollAtOnceDoNotSplitTheVote(t *testing.T) {
 			other := c.Start(3, against(1, Get("k", 0)))
 			despite(c, 1, 2, Get("k", 0))
 			<-other
-		}), 30*time.Millisecond)
+		}), 50*time.Millisecond)
 		require.Equal(t, term+1, c.Route("k").Term)
 	})
 }
@@ -156,7 +159,7 @@ func TestSlowFollowerLeavesTheLeaseToTheOther(t *testing.T) {
 	onPermittedRange(t, 3, func(c *Cluster) {
 		c.SetSlow(2)
 		c.Crash(1)
-		require.Less(t, timed(func() { despite(c, 1, 2, Get("k", 0)) }), 30*time.Millisecond)
+		require.Less(t, timed(func() { despite(c, 1, 2, Get("k", 0)) }), 50*time.Millisecond)
 		require.Equal(t, wire.StoreID(3), c.Route("k").Holder)
 	})
 }
@@ -164,7 +167,7 @@ func TestSlowFollowerLeavesTheLeaseToTheOther(t *testing.T) {
 func TestCutOffHolderSendsRequestsAway(t *testing.T) {
 	onPermittedRange(t, 3, func(c *Cluster) {
 		c.Cut(1, true)
-		require.Less(t, timed(func() { requireSentAway(c, 1, Get("k", 0)) }), 70*time.Millisecond)
+		require.Less(t, timed(func() { requireSentAway(c, 1, Get("k", 0)) }), 90*time.Millisecond)
 		require.Zero(t, timed(func() { requireSentAway(c, 1, Get("k", 0)) }))
 	})
 }
@@ -216,7 +219,7 @@ func TestSuccessorStartsAboveAllThatPermitsAllowed(t *testing.T) {
 // mustOust has store 2 replace store 1, and waits for whichever clock the new holder has.
 func mustOust(c *Cluster, req *wire.Request) *wire.Response {
 	c.T.Helper()
-	time.Sleep(time.Millisecond)
+	time.Sleep(callersPatience)
 	<-c.Start(2, against(1, &wire.Request{Key: Key("k"), Describe: &wire.Describe{}}))
 	require.NotEqual(c.T, wire.StoreID(1), c.Store(2).Lookup(Key("k"), false).Holder)
 	return c.Must(req)
@@ -255,6 +258,7 @@ func TestLeaseThatNeedsNoPermitsIsNotOusted(t *testing.T) {
 		c.Store(2).SetPermits(true)
 		c.Store(3).SetPermits(true)
 		c.Cut(1, true)
+		time.Sleep(callersPatience)
 		requireSentAway(c, 2, against(1, Put("k", "new")))
 		require.Equal(t, wire.StoreID(1), c.Store(2).Lookup(Key("k"), false).Holder)
 	})
@@ -265,6 +269,7 @@ func TestFailedOustingLeavesOrdinaryElectionsAlone(t *testing.T) {
 	onPermittedRange(t, 3, func(c *Cluster) {
 		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return m.Kind != wire.RangeMessage_RAFT })
 		c.Crash(1)
+		time.Sleep(callersPatience)
 		requireSentAway(c, 2, against(1, Get("k", 0)))
 		c.Crash(3)
 		c.Restart(1)
@@ -302,7 +307,7 @@ func TestFollowerBacksALeaseAgainThatOutlivedItsRevocation(t *testing.T) {
 		term := c.Route("k").Term
 		c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isRaft(m, raftpb.MsgPreVoteResp) })
 		c.Cut(1, true)
-		time.Sleep(time.Millisecond)
+		time.Sleep(callersPatience)
 		requireSentAway(c, 2, against(1, Get("k", 0)))
 		require.Zero(t, c.Store(3).Lookup(Key("k"), false).Holder)
 		c.Sever(1, 3, true)

@@ -166,7 +166,7 @@ func (e ending) forgetOusting(s *stage) {
 	})
 	putBack := s.CopyDisk(e.old)
 	s.bringBack(s.stores...)
-	time.Sleep(100 * time.Millisecond) // Its permits lapse, or it would take the writes itself.
+	time.Sleep(120 * time.Millisecond) // Its permits lapse, or it would take the writes itself.
 	s.write(time.Second)
 	putBack()
 	back.Store(true)
