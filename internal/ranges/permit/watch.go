@@ -118,7 +118,9 @@ func (b *Book) Unheard(store wire.StoreID) bool {
 	return p.watch.silent
 }
 
-func (p *Pair) patience() time.Duration { return max(p.length(), p.giving.length-mostAdded) / patienceShare }
+func (p *Pair) patience() time.Duration {
+	return max(p.length(), p.giving.length-mostAdded) / patienceShare
+}
 
 func (p *Pair) silent(now time.Duration) bool {
 	w := &p.watch

@@ -54,8 +54,7 @@ func (r *Replica) holdsAgainst(route *wire.Route, c *holder.Call) bool {
 		route.Holder != store && route.Holder != 0 && route.Holder != r.env.Store {
 		return false
 	}
-	c.Began = cmp.Or(c.Began, r.env.Mono())
-	if r.env.Permits.HeardSince(store, c.Began-leastSilence) {
+	if r.env.Permits.HeardSince(store, r.env.Mono()-leastSilence) {
 		return false
 	}
 	r.suspect(store, lease.Fit)
