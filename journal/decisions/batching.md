@@ -3,7 +3,7 @@
 A packet costs wake-ups at both ends, and a commit that arrives alone also costs a turn of an event loop and a
 sync. [Routing](routing.md) tells how the client's rule was found: after a batch of eight, hold the next until
 it is as large, for a limited time. At the time package `pace` applied that rule to requests, to responses that come
-late, such as commits', and to Raft messages. A lone caller never makes a batch of eight, so it never waits.
+late, such as commits', and to Raft messages. A lone caller never makes a batch of eight, so it never waits. [Nor, now, do many callers that wait for their answers](rounds.md).
 
 The question here is the limit. Commit 6e20266 has 1 ms, and aeb893a replaces it with 2 ms and doubles the
 largest batch that is held and a worker's share. Figures are medians and ranges of three alternating runs on a

@@ -106,7 +106,8 @@ func TestOnlyIndependentCallersAreHeldForACrowd(t *testing.T) {
 				for range callers - round%2*3 {
 					calls.Go(call)
 				}
-				if calls.Wait(); round >= 150 {
+				calls.Wait()
+				if round >= 150 {
 					waited = max(waited, time.Since(began))
 				}
 			}
