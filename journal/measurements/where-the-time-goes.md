@@ -81,7 +81,7 @@ The restores had `5cd7385a`. Hosts took 13% of the servers' time, and 63% from o
 | Split | 19 | 8.2 | 1.7 | One node does it | 7 | 14 | 1 | 8 | 70 | Commits, 480 at a time |
 | Load | 42 | 26 | 4.4 | 20, 25, 26, by import | 8 | 18 | 1 | 8 | 63 | No tail. Each client sends one import at a time, and uploads it before any node ingests |
 | Traffic | 318 | 260 | Given | All together | 17 | 24 | 1 | 13 | 45 | See below |
-| Full backup | 72 | 51 | 1.8; 29 | Not recorded | 17 | 24 | 1 | 13 | 45 | `backup_rate`, on the nodes with leases |
+| Full backup | 72 | 51 | 1.8; 29 | 42, 49, 50 | 17 | 24 | 1 | 13 | 45 | 4 s for two visits to every range. Then `backup_rate`, on the nodes with leases |
 | Incremental, 1.5 GB | 29 | 12 | 0.5; 4 | 9.5, 11, 11 | 18 | 23 | 1 | 11 | 47 | 3 s to record the link, then `backup_rate`. The last had 25 tasks, against 20 |
 | Import until held | 24 | 25 | 0.5; 9 | 23, 24, 24 | 18 | 25 | 1 | 16 | 40 | Sorting 8.7 s, since 32 files on 26 nodes give some two. Then `import_rate` |
 | Its abort | 18 | 3.7 | 0.2; 5 | One node drives it | 18 | 23 | 1 | 15 | 43 | Commits. Clearing is now cheaper than that rate assumed |
@@ -90,11 +90,11 @@ The restores had `5cd7385a`. Hosts took 13% of the servers' time, and 63% from o
 | Restore inside the import | 18 | 13 | 3.1 | 9, 11, 13 | 6 | 14 | 1 | 10 | 70 | A slower machine, whose tasks took twice the mean |
 | Restore to the end | 14 | 21 | 4 | 8, 11, 20 | 5 | 11 | 0 | 8 | 76 | A robbed machine that had been dealt leases. Its tasks took 12.6 s, against 2.7 |
 
-| Requests, ms | Median | Slowest 1% | Slowest 1% of a client with room, in its median 10 s |
-|---|---|---|---|
-| The bare echo | 6.5 | 51 | |
-| Reads | 10.6, of which 0.6 on the holder | 1,278 | 37 to 45, where the first run had 74 |
-| Transactions | 40, of which 18 on the holder | 1,589 | Not extracted |
+| Requests, ms | Median | Slowest 1% |
+|---|---|---|
+| The bare echo | 6.5 | 51 |
+| Reads | 10.6, of which 0.6 on the holder | 1,278; 37 to 45 for a client with room, in its median 10 s, where the first run had 74 |
+| Transactions | 40, of which 18 on the holder | 1,589 |
 
 **The clients set this run's tail, and its report says so.** Hosts took 23 to 43% from four of their machines, which were short of CPU in 83 to 183 of the 260 seconds. The nodes used 55 cores, for 41,700 row operations a core-second.
 
