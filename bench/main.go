@@ -83,6 +83,7 @@ func rootCommand() *cobra.Command {
 		{"bulk", "Import, backup and restore, against COPY, pg_dump and etcd's restore", b.bulk},
 		{"merge", "A file of updates and cancellations beside the ledger mix, against MERGE", b.merge},
 		{"purge", "A purge against the import of its rows: time and memory", b.purge},
+		{"index", "Lookups, and what an index adds to writes and imports", b.index},
 		{"chain", "Incremental backups, and the restore of a long chain against that of a full backup", b.chain},
 		{"queue", "A scan for one row behind deleted ones, before and after a restart", b.queue},
 		{"hot", "Commits a second to one key, on each system", b.hot},
