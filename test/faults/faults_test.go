@@ -30,6 +30,8 @@ func TestSlice(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, totals.faults)
 	require.NotEmpty(t, totals.recoveries)
+	t.Log("reads that took a hedge's answer:", probe.Count("hedge_came_first"))
+	require.Positive(t, probe.Count("hedge_came_first"))
 	for _, call := range []string{"put ok", "append ok", "scan ok", "backup ok", "restore ok", "versions ok"} {
 		require.Positive(t, totals.calls[call], call)
 	}

@@ -161,9 +161,6 @@ func (s *suite) changeSettings(ctx context.Context, round int) error {
 		return nil
 	}
 	settings := map[string]string{"history": hastyHistory.String(), "merge_after": "5s", "split_load": "300", "dead_after": "4s"}
-	if s.binary == "" { // That may be an earlier release.
-		settings["hedged_reads"] = "on"
-	}
 	for name, value := range settings {
 		if !hasty(round) {
 			value = "default"

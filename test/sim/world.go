@@ -36,7 +36,7 @@ const (
 	firstSpellSeed = 2_000_001
 	// Seeds from firstSealSeed on instead have three or six nodes, and only crashes beside an absent one.
 	firstSealSeed = 3_000_001
-	// Seeds from firstBlinkSeed on have hedged reads, and short pauses beside the faults of the first seeds or, if even, of the last.
+	// Seeds from firstBlinkSeed on have short pauses, which call for hedged reads, beside the faults of the first seeds or, if even, of the last.
 	firstBlinkSeed = 4_000_001
 )
 
@@ -221,9 +221,6 @@ func (w *world) found(d dice) error {
 		w.clients = append(w.clients, db)
 	}
 	settings := tinySettings(d)
-	if w.blinks {
-		settings["hedged_reads"] = "on"
-	}
 	w.logf("settings %v", settings)
 	for name, value := range settings {
 		if _, err := w.clients[0].SetSetting(ctx, name, value); err != nil {

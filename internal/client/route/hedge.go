@@ -17,6 +17,7 @@ import (
 
 var (
 	probeHedged   = probe.New("read_hedged")
+	probeTaken    = probe.New("hedge_came_first")
 	probeNoBudget = probe.New("hedge_lacked_budget")
 )
 
@@ -227,6 +228,7 @@ func (r *Router) accept(resp *wire.Response, prompt bool) bool {
 	}
 	// A replica that had the lease after all has answered as the holder, but no less in place of the first copy.
 	resp.Routes, resp.Contended, resp.Hedged = nil, false, true
+	probeTaken.Hit()
 	r.hedger.answered.Add(1)
 	if prompt {
 		r.hedger.earn(helpfulRefund)
