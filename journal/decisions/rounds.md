@@ -86,13 +86,13 @@ Whole runs of 2 s, idle, one each, with a million rows and the simple mix. The t
 | "Sync the log on the reactor's runner", busy | −0.9 | −2.3 | Waiting callers lose 25 to 30% of their rate | Reverted |
 | "Send a round's answers in a row", busy | +2.2 | −1.0 | Reads' p50 +14 to 20% | Reverted |
 | "Beat in step with the clients' gaps", idle | | +0.4 | The same | Reverted |
-| "Fetch a connection's layers together", idle | −2.0, and −0.4 with 48 | Not run | The same | Reverted: too little for its unsafe code |
+| "Fetch a connection's layers together", idle | −2.0, and −0.4 with 48 | No figure | The same | Reverted: too little for its unsafe code |
 | The log's goroutine sleeps on a futex of its own, busy | +0.9 | −0.6 | The same | Dropped |
 | The reactor's watch is put off while one runner works, busy | −0.8 | −0.3 | The same | Dropped |
 | Requests go before replication for up to 2 ms, idle | | −1.1 | Transactions' p99 +17% | Dropped |
 
 The names in quotes are commits. The beat's governor had measured against the gap between packets, the shorter of its two, and a node at the customer's rate was just under its threshold.
-It synced 1,650 times a second, and now does 340 times. With the three changes that were kept, a request there costs about 57 µs, from 78.
+It synced 1,650 times a second, and now does 340 times. By the product of the switches, a request there now costs about 57 µs, from 78.
 
 A second form of the beat in step sent entries before each sync, and acknowledgements after it. It has no figure: one run was overloaded, and the other broke off when a process ended,
 most likely a node that divided by the switch as that changed.
@@ -115,4 +115,4 @@ That is 1% of the main job at most, and only once segments are used again, so it
 - **Urgent work is the one large lever left in a round.** At machine size, hot keys and handoffs raise the nodes' syncs from 1,000 a second to 1,730, and their packets to each other from about 3,500 to 7,000.
   We estimate 4% of the CPU for that. It is what keeps the transactions' p99.
 - **With 300 handles,** each request has a packet each way, which is 16 µs in the kernel.
-- **Sixteen callers** spend most of a read's 0.2 ms in waking threads, and a third of their time in the 7% of calls that commit.
+- **Sixteen callers** spend most of a read's 0.2 ms in waking threads, and almost half of their time in the 7% of calls that commit.
