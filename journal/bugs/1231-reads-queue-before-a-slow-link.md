@@ -11,3 +11,6 @@ in 30 runs its slowest read took 0.63 to 1.25 s, against a limit of 0.25. Withou
 
 They show that reads wait for many round trips, and not why. They reproduce neither the 5.8 s nor the lease moves that end it. Their share of transactions is raised for a wide margin:
 in two runs each, so short a load gave 0.35 s with 7%, and 0.28 and 0.40 s with reads alone. So transactions are not the whole cause.
+
+**Closed.** Hedged reads go to a follower. Without them, [permits](../decisions/permits.md) move the wanted leases as soon as the link turns slow, and the test passes either way.
+On 30 machines the slowest write then waited 0.78 s.

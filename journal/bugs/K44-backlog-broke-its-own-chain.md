@@ -14,4 +14,4 @@ In the round trip until it returned, the next commit passed it. But that one had
 **Left.** The commits that waited for the lost range all conflict when it returns. Their replays join the queue at once, in each client's batches and not by age. So the oldest may wait for the whole backlog.
 To order them would take a turn at the lock for each, which is the rate without replays, and under half of this one.
 
-**Tests.** `TestChainOutlastsTheSendingBackOfALink`. `TestReplaysWaitLittleLongerThanTheFailover` is expected to fail.
+**Tests.** `TestChainOutlastsTheSendingBackOfALink`. `TestReplaysWaitLittleLongerThanTheFailover` passes since [permits](../decisions/permits.md), which leave no such backlog. The order of replays is as it was.

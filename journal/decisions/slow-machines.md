@@ -90,7 +90,7 @@ Without any one rule the search finds the history that is given beside it. The e
 
 ## What the model leaves out
 
-- Seals, farewells, vouchers, handoffs, splits, merges and changes of voters. A seal's offer relies on the lease as vouching does, and so needs permits.
+- Seals, farewells, vouchers, handoffs, splits, merges and changes of voters. [The search of real stores](permits.md#tests) has those, with permits.
 - Appends that bring only a part of a leader's log.
 - Parts, imports and timestamps. There is one key, each holder writes it once, and ceilings have two values.
 - A lost disk, and a disk that goes back to any other moment than the start. A later copy has forgotten less.

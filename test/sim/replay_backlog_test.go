@@ -11,15 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // A hot key gets nearly as many replayed transactions as it can take, and the other range that they write loses its holder.
 func TestReplaysWaitLittleLongerThanTheFailover(t *testing.T) {
-	if known.Issue(t, "A hot key's replays can wait twice as long as a failover", "the longest wait") {
-		return
-	}
 	onStage(t, 3, func(s stage) {
+		s.set("quick_failover", "on")
 		s.spread("a", "m", "z")
 		hot, handles, waits := []byte("a"), s.handles(12), make([]time.Duration, 1000)
 		require.NoError(s.t, errors.Join(s.put("a"), s.put("m")))
