@@ -24,7 +24,13 @@ func (r Reads) Record(kind uint32, key, id []byte) ([]byte, error) {
 
 // Local returns a local's value, or nil if it does not exist.
 func (e *Engine) Local(name []byte) ([]byte, error) {
-	view := e.db.Pin()
+	return e.Reads(false).Local(name)
+}
+
+// Local is Engine.Local.
+func (r Reads) Local(name []byte) ([]byte, error) {
+	view := r.e.db.Pin()
+	view.Brief = r.brief
 	defer view.Close()
 	return valueAt(view, appendLocalKey(nil, name))
 }
