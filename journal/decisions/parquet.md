@@ -26,3 +26,5 @@ the order of fields, and through floats. Row groups are read side by side, each 
 so the pages' headers are read first where a row group is large.
 
 A wrong guess: that the library reads all that Arrow writes. See [bug 2540](../bugs/2540-arrow-null-counts.md).
+
+Its time and memory are in [the measurements](../measurements/data-out.md).
