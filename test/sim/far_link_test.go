@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // farReadLimit is two and a half round trips of the slow link. A read needs one.
@@ -62,14 +60,12 @@ func TestReadsAmongTransactionsTakeFewRoundTripsOverASlowLink(t *testing.T) {
 }
 
 func TestUnhedgedReadsAmongTransactionsTakeFewRoundTripsOverASlowLink(t *testing.T) {
-	if known.Issue(t, "Reads that are not hedged can wait seconds when a busy node's link turns slow", `is not less than "250ms"`) {
-		return
-	}
 	onStage(t, 3, func(s stage) { require.Less(s.t, s.slowestReadOverASlowLink("off"), farReadLimit) })
 }
 
 func (s stage) slowestReadOverASlowLink(hedged string) time.Duration {
 	s.set("hedged_reads", hedged)
+	s.set("quick_failover", "on")
 	time.Sleep(time.Second)
 	return s.slowestRead(30, 100*time.Millisecond)
 }
