@@ -203,7 +203,7 @@ type Node struct {
 	NeededNodes []uint32 `protobuf:"varint,18,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
 	// The node's disk is much slower than most of its peers', so it gives its leases away.
 	DiskSlow bool `protobuf:"varint,19,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
-	// The node gives its leases away, for that or another cause: "cpu", "writes", "reads", "link", "relapses", "stalls" or "warming".
+	// The node gives its leases away, for that or another cause: "cpu", "writes", "reads", "link", "relapses", "stalls", "silences" or "warming".
 	Slow      bool   `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
 	SlowCause string `protobuf:"bytes,21,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// It is not slow at this moment, but has yet to show that this lasts.

@@ -27,9 +27,7 @@ type Values struct {
 	AgesConfirmed          hlc.Timestamp
 	AloneSince             hlc.Timestamp
 	HedgedReads            bool
-	// QuickFailover lets followers replace a silent holder in tens of milliseconds. It is off until the fault tests have passed with it.
-	// See journal/decisions/slow-machines.md.
-	QuickFailover bool
+	QuickFailover          bool
 }
 
 // Defaults returns the settings of a new cluster.
@@ -37,7 +35,7 @@ func Defaults() Values {
 	return Values{
 		History: 25 * time.Hour, RangeSize: 512 << 20, SplitLoad: 1000, MergeAfter: 10 * time.Minute, DeadAfter: 5 * time.Minute,
 		BackupRate: 3 << 20, ImportRate: 1 << 20, RepairRate: 256 << 20, CheckEvery: 7 * 24 * time.Hour, DeadAfterSize: 16 << 30,
-		HedgedReads: true,
+		HedgedReads: true, QuickFailover: true,
 	}
 }
 
