@@ -54,6 +54,9 @@ type BackupSchedule struct {
 	// Keep, if not zero, has the schedule expire what only times older than this need, which bounds the storage; by how much was
 	// not measured. It is off because it deletes backups. Set it once you know how far back you must restore. See journal/decisions/chain-upkeep.md.
 	Keep time.Duration
+	// Lock, if not zero, has the bucket's object lock keep each new link's times for at least this long, against anyone. It takes one request
+	// for each file. It is off because nothing can undo it. Set it if somebody may get the cluster's credentials. See journal/decisions/locked-backups.md.
+	Lock time.Duration
 	// Span is the keys that every link has, whatever other backups go to the URL. Nil is all keys.
 	Span *Span
 
@@ -74,7 +77,7 @@ func (db *DB) SetBackupSchedule(ctx context.Context, s BackupSchedule) (BackupSc
 	var set *api.BackupSchedule
 	err := db.amendSchedule(ctx, func(ctx context.Context, backups api.BackupsClient, next uint64) (err error) {
 		set, err = backups.SetSchedule(ctx, &api.BackupSchedule{
-			Url: s.URL, Every: int64(s.Every), FullEvery: int64(s.FullEvery), Keep: int64(s.Keep), Span: s.Span.message(), NextRevision: next,
+			Url: s.URL, Every: int64(s.Every), FullEvery: int64(s.FullEvery), Keep: int64(s.Keep), Lock: int64(s.Lock), Span: s.Span.message(), NextRevision: next,
 		})
 		return err
 	})
@@ -106,7 +109,7 @@ func (db *DB) RemoveBackupSchedule(ctx context.Context, url string) (removed boo
 }
 
 func newSchedule(s *api.BackupSchedule) BackupSchedule {
-	schedule := BackupSchedule{URL: s.Url, Every: time.Duration(s.Every), FullEvery: time.Duration(s.FullEvery), Keep: time.Duration(s.Keep), Next: Timestamp(s.Next)}
+	schedule := BackupSchedule{URL: s.Url, Every: time.Duration(s.Every), FullEvery: time.Duration(s.FullEvery), Keep: time.Duration(s.Keep), Lock: time.Duration(s.Lock), Next: Timestamp(s.Next)}
 	if schedule.Covered, schedule.Overdue = Timestamp(s.Covered), s.Overdue; s.Failure != nil {
 		schedule.Err = s.Failure
 	}

@@ -411,7 +411,9 @@ type BackupSchedule struct {
 	// What is wrong with the newest chain, as far as the cluster has found.
 	Damage string `protobuf:"bytes,12,opt,name=damage,proto3" json:"damage,omitempty"`
 	// Only in SetSchedule, and as in SetSettingRequest.
-	NextRevision  uint64 `protobuf:"varint,13,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	NextRevision uint64 `protobuf:"varint,13,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	// If not zero, the bucket's object lock keeps what each new link's times need for at least so many nanoseconds.
+	Lock          int64 `protobuf:"varint,14,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *BackupSchedule) GetDamage() string {
 func (x *BackupSchedule) GetNextRevision() uint64 {
 	if x != nil {
 		return x.NextRevision
+	}
+	return 0
+}
+
+func (x *BackupSchedule) GetLock() int64 {
+	if x != nil {
+		return x.Lock
 	}
 	return 0
 }
@@ -1508,7 +1517,7 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\tR\x04head\x12!\n" +
-	"\fchecks_heads\x18\x04 \x01(\bR\vchecksHeads\"\xa8\x03\n" +
+	"\fchecks_heads\x18\x04 \x01(\bR\vchecksHeads\"\xbc\x03\n" +
 	"\x0eBackupSchedule\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
@@ -1524,7 +1533,8 @@ const file_api_backup_proto_rawDesc = "" +
 	"\aoverdue\x18\t \x01(\bR\aoverdue\x128\n" +
 	"\x0eupkeep_failure\x18\v \x01(\v2\x11.waybill.v1.ErrorR\rupkeepFailure\x12\x16\n" +
 	"\x06damage\x18\f \x01(\tR\x06damage\x12#\n" +
-	"\rnext_revision\x18\r \x01(\x04R\fnextRevision\"\x16\n" +
+	"\rnext_revision\x18\r \x01(\x04R\fnextRevision\x12\x12\n" +
+	"\x04lock\x18\x0e \x01(\x03R\x04lock\"\x16\n" +
 	"\x14ListSchedulesRequest\"Q\n" +
 	"\x15ListSchedulesResponse\x128\n" +
 	"\tschedules\x18\x01 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\"N\n" +

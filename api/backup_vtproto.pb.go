@@ -163,6 +163,7 @@ func (m *BackupSchedule) CloneVT() *BackupSchedule {
 	r.UpkeepFailure = m.UpkeepFailure.CloneVT()
 	r.Damage = m.Damage
 	r.NextRevision = m.NextRevision
+	r.Lock = m.Lock
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -836,6 +837,11 @@ func (m *BackupSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lock))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.NextRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRevision))
@@ -1986,6 +1992,9 @@ func (m *BackupSchedule) SizeVT() (n int) {
 	}
 	if m.NextRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRevision))
+	}
+	if m.Lock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lock))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3421,6 +3430,25 @@ func (m *BackupSchedule) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			m.Lock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6737,6 +6765,25 @@ func (m *BackupSchedule) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lock", wireType)
+			}
+			m.Lock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

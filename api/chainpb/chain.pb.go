@@ -996,6 +996,7 @@ type Schedule struct {
 	Keep      int64                  `protobuf:"varint,4,opt,name=keep,proto3" json:"keep,omitempty"`
 	// As the operator named it, with no tags. If not set, all keys.
 	Span          *Span `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	Lock          int64 `protobuf:"varint,6,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1064,13 @@ func (x *Schedule) GetSpan() *Span {
 		return x.Span
 	}
 	return nil
+}
+
+func (x *Schedule) GetLock() int64 {
+	if x != nil {
+		return x.Lock
+	}
+	return 0
 }
 
 // Tip says how far a chain had come at some moment.
@@ -2286,14 +2294,15 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x06author\x18\x04 \x01(\tR\x06author\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xa2\x01\n" +
 	"\bSchedule\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
 	"\n" +
 	"full_every\x18\x03 \x01(\x03R\tfullEvery\x12\x12\n" +
 	"\x04keep\x18\x04 \x01(\x03R\x04keep\x12'\n" +
-	"\x04span\x18\x05 \x01(\v2\x13.waybill.chain.SpanR\x04span\"\x96\x01\n" +
+	"\x04span\x18\x05 \x01(\v2\x13.waybill.chain.SpanR\x04span\x12\x12\n" +
+	"\x04lock\x18\x06 \x01(\x03R\x04lock\"\x96\x01\n" +
 	"\x03Tip\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\rR\x04link\x12\x12\n" +

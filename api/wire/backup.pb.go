@@ -715,7 +715,9 @@ type ScheduleRow struct {
 	// When all the URL's chains were last found to have nothing to expire.
 	NothingToExpire uint64 `protobuf:"fixed64,8,opt,name=nothing_to_expire,json=nothingToExpire,proto3" json:"nothing_to_expire,omitempty"`
 	// The keep that the schedule had until the cluster's own tables lost history, where it may have been raised.
-	DoubtedKeep   int64 `protobuf:"varint,9,opt,name=doubted_keep,json=doubtedKeep,proto3" json:"doubted_keep,omitempty"`
+	DoubtedKeep int64 `protobuf:"varint,9,opt,name=doubted_keep,json=doubtedKeep,proto3" json:"doubted_keep,omitempty"`
+	// The chains that were locked last.
+	Locked        []*LockedChain `protobuf:"bytes,10,rep,name=locked,proto3" json:"locked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +815,75 @@ func (x *ScheduleRow) GetDoubtedKeep() int64 {
 	return 0
 }
 
+func (x *ScheduleRow) GetLocked() []*LockedChain {
+	if x != nil {
+		return x.Locked
+	}
+	return nil
+}
+
+// LockedChain says which links of a chain have all their files locked until some time.
+type LockedChain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint32                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Until uint64                 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	// Each is the link's number plus the job that wrote it.
+	Links         []uint64 `protobuf:"fixed64,3,rep,packed,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockedChain) Reset() {
+	*x = LockedChain{}
+	mi := &file_api_wire_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockedChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockedChain) ProtoMessage() {}
+
+func (x *LockedChain) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockedChain.ProtoReflect.Descriptor instead.
+func (*LockedChain) Descriptor() ([]byte, []int) {
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LockedChain) GetChain() uint32 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *LockedChain) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *LockedChain) GetLinks() []uint64 {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // ExportTile holds all of a span, or says where that is stored. A span with no versions has one too.
 type ExportTile struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -827,7 +898,7 @@ type ExportTile struct {
 
 func (x *ExportTile) Reset() {
 	*x = ExportTile{}
-	mi := &file_api_wire_backup_proto_msgTypes[10]
+	mi := &file_api_wire_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +910,7 @@ func (x *ExportTile) String() string {
 func (*ExportTile) ProtoMessage() {}
 
 func (x *ExportTile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[10]
+	mi := &file_api_wire_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +923,7 @@ func (x *ExportTile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportTile.ProtoReflect.Descriptor instead.
 func (*ExportTile) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportTile) GetSpan() *chainpb.Span {
@@ -902,7 +973,7 @@ type RestoreUnitRequest struct {
 
 func (x *RestoreUnitRequest) Reset() {
 	*x = RestoreUnitRequest{}
-	mi := &file_api_wire_backup_proto_msgTypes[11]
+	mi := &file_api_wire_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +985,7 @@ func (x *RestoreUnitRequest) String() string {
 func (*RestoreUnitRequest) ProtoMessage() {}
 
 func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[11]
+	mi := &file_api_wire_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +998,7 @@ func (x *RestoreUnitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreUnitRequest.ProtoReflect.Descriptor instead.
 func (*RestoreUnitRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreUnitRequest) GetUrl() string {
@@ -993,7 +1064,7 @@ type RestoreSum struct {
 
 func (x *RestoreSum) Reset() {
 	*x = RestoreSum{}
-	mi := &file_api_wire_backup_proto_msgTypes[12]
+	mi := &file_api_wire_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1076,7 @@ func (x *RestoreSum) String() string {
 func (*RestoreSum) ProtoMessage() {}
 
 func (x *RestoreSum) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[12]
+	mi := &file_api_wire_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1089,7 @@ func (x *RestoreSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSum.ProtoReflect.Descriptor instead.
 func (*RestoreSum) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreSum) GetRows() uint64 {
@@ -1076,7 +1147,7 @@ type RestoreCheckpoint struct {
 
 func (x *RestoreCheckpoint) Reset() {
 	*x = RestoreCheckpoint{}
-	mi := &file_api_wire_backup_proto_msgTypes[13]
+	mi := &file_api_wire_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1159,7 @@ func (x *RestoreCheckpoint) String() string {
 func (*RestoreCheckpoint) ProtoMessage() {}
 
 func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[13]
+	mi := &file_api_wire_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1172,7 @@ func (x *RestoreCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCheckpoint.ProtoReflect.Descriptor instead.
 func (*RestoreCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreCheckpoint) GetAsOf() uint64 {
@@ -1213,7 +1284,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_api_wire_backup_proto_msgTypes[14]
+	mi := &file_api_wire_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1296,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[14]
+	mi := &file_api_wire_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1309,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{14}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Protection) GetVersion() uint32 {
@@ -1351,7 +1422,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_api_wire_backup_proto_msgTypes[15]
+	mi := &file_api_wire_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1434,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[15]
+	mi := &file_api_wire_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1447,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{15}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SigningKey) GetVersion() uint32 {
@@ -1411,7 +1482,7 @@ type CheckCursor struct {
 
 func (x *CheckCursor) Reset() {
 	*x = CheckCursor{}
-	mi := &file_api_wire_backup_proto_msgTypes[16]
+	mi := &file_api_wire_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1494,7 @@ func (x *CheckCursor) String() string {
 func (*CheckCursor) ProtoMessage() {}
 
 func (x *CheckCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_backup_proto_msgTypes[16]
+	mi := &file_api_wire_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1507,7 @@ func (x *CheckCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCursor.ProtoReflect.Descriptor instead.
 func (*CheckCursor) Descriptor() ([]byte, []int) {
-	return file_api_wire_backup_proto_rawDescGZIP(), []int{16}
+	return file_api_wire_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckCursor) GetListJob() uint64 {
@@ -1551,7 +1622,7 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fGivenUpEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd7\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8a\x03\n" +
 	"\vScheduleRow\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bschedule\x18\x02 \x01(\v2\x1a.waybill.v1.BackupScheduleR\bschedule\x12\x14\n" +
@@ -1561,7 +1632,13 @@ const file_api_wire_backup_proto_rawDesc = "" +
 	"\x06upkeep\x18\x06 \x01(\v2\x0f.waybill.v1.JobR\x06upkeep\x12\x18\n" +
 	"\aearlier\x18\a \x03(\x06R\aearlier\x12*\n" +
 	"\x11nothing_to_expire\x18\b \x01(\x06R\x0fnothingToExpire\x12!\n" +
-	"\fdoubted_keep\x18\t \x01(\x03R\vdoubtedKeep\"\xaa\x01\n" +
+	"\fdoubted_keep\x18\t \x01(\x03R\vdoubtedKeep\x121\n" +
+	"\x06locked\x18\n" +
+	" \x03(\v2\x19.waybill.wire.LockedChainR\x06locked\"O\n" +
+	"\vLockedChain\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\rR\x05chain\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x14\n" +
+	"\x05links\x18\x03 \x03(\x06R\x05links\"\xaa\x01\n" +
 	"\n" +
 	"ExportTile\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.chain.SpanR\x04span\x123\n" +
@@ -1650,7 +1727,7 @@ func file_api_wire_backup_proto_rawDescGZIP() []byte {
 	return file_api_wire_backup_proto_rawDescData
 }
 
-var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_wire_backup_proto_goTypes = []any{
 	(*TryStorageRequest)(nil),   // 0: waybill.wire.TryStorageRequest
 	(*TryStorageResponse)(nil),  // 1: waybill.wire.TryStorageResponse
@@ -1662,79 +1739,81 @@ var file_api_wire_backup_proto_goTypes = []any{
 	(*CompactUnitRequest)(nil),  // 7: waybill.wire.CompactUnitRequest
 	(*CompactCheckpoint)(nil),   // 8: waybill.wire.CompactCheckpoint
 	(*ScheduleRow)(nil),         // 9: waybill.wire.ScheduleRow
-	(*ExportTile)(nil),          // 10: waybill.wire.ExportTile
-	(*RestoreUnitRequest)(nil),  // 11: waybill.wire.RestoreUnitRequest
-	(*RestoreSum)(nil),          // 12: waybill.wire.RestoreSum
-	(*RestoreCheckpoint)(nil),   // 13: waybill.wire.RestoreCheckpoint
-	(*Protection)(nil),          // 14: waybill.wire.Protection
-	(*SigningKey)(nil),          // 15: waybill.wire.SigningKey
-	(*CheckCursor)(nil),         // 16: waybill.wire.CheckCursor
-	nil,                         // 17: waybill.wire.ExportSpansResponse.ImportsEntry
-	nil,                         // 18: waybill.wire.BackupCheckpoint.WithoutEntry
-	nil,                         // 19: waybill.wire.CompactCheckpoint.StagedEntry
-	nil,                         // 20: waybill.wire.CompactCheckpoint.GivenUpEntry
-	(*chainpb.Span)(nil),        // 21: waybill.chain.Span
-	(*chainpb.Fingerprint)(nil), // 22: waybill.chain.Fingerprint
-	(*chainpb.Manifest)(nil),    // 23: waybill.chain.Manifest
-	(*chainpb.Plan)(nil),        // 24: waybill.chain.Plan
-	(*api.BackupSchedule)(nil),  // 25: waybill.v1.BackupSchedule
-	(*api.Job)(nil),             // 26: waybill.v1.Job
-	(*chainpb.Ref)(nil),         // 27: waybill.chain.Ref
-	(*Mirror)(nil),              // 28: waybill.wire.Mirror
-	(*chainpb.Pin)(nil),         // 29: waybill.chain.Pin
-	(*chainpb.Setup)(nil),       // 30: waybill.chain.Setup
-	(*chainpb.Reverted)(nil),    // 31: waybill.chain.Reverted
-	(*StandbyCheckpoint)(nil),   // 32: waybill.wire.StandbyCheckpoint
-	(*chainpb.Tip)(nil),         // 33: waybill.chain.Tip
+	(*LockedChain)(nil),         // 10: waybill.wire.LockedChain
+	(*ExportTile)(nil),          // 11: waybill.wire.ExportTile
+	(*RestoreUnitRequest)(nil),  // 12: waybill.wire.RestoreUnitRequest
+	(*RestoreSum)(nil),          // 13: waybill.wire.RestoreSum
+	(*RestoreCheckpoint)(nil),   // 14: waybill.wire.RestoreCheckpoint
+	(*Protection)(nil),          // 15: waybill.wire.Protection
+	(*SigningKey)(nil),          // 16: waybill.wire.SigningKey
+	(*CheckCursor)(nil),         // 17: waybill.wire.CheckCursor
+	nil,                         // 18: waybill.wire.ExportSpansResponse.ImportsEntry
+	nil,                         // 19: waybill.wire.BackupCheckpoint.WithoutEntry
+	nil,                         // 20: waybill.wire.CompactCheckpoint.StagedEntry
+	nil,                         // 21: waybill.wire.CompactCheckpoint.GivenUpEntry
+	(*chainpb.Span)(nil),        // 22: waybill.chain.Span
+	(*chainpb.Fingerprint)(nil), // 23: waybill.chain.Fingerprint
+	(*chainpb.Manifest)(nil),    // 24: waybill.chain.Manifest
+	(*chainpb.Plan)(nil),        // 25: waybill.chain.Plan
+	(*api.BackupSchedule)(nil),  // 26: waybill.v1.BackupSchedule
+	(*api.Job)(nil),             // 27: waybill.v1.Job
+	(*chainpb.Ref)(nil),         // 28: waybill.chain.Ref
+	(*Mirror)(nil),              // 29: waybill.wire.Mirror
+	(*chainpb.Pin)(nil),         // 30: waybill.chain.Pin
+	(*chainpb.Setup)(nil),       // 31: waybill.chain.Setup
+	(*chainpb.Reverted)(nil),    // 32: waybill.chain.Reverted
+	(*StandbyCheckpoint)(nil),   // 33: waybill.wire.StandbyCheckpoint
+	(*chainpb.Tip)(nil),         // 34: waybill.chain.Tip
 }
 var file_api_wire_backup_proto_depIdxs = []int32{
 	3,  // 0: waybill.wire.ExportSpansRequest.spans:type_name -> waybill.wire.ExportSpan
-	21, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
-	10, // 2: waybill.wire.ExportSpansResponse.tiles:type_name -> waybill.wire.ExportTile
-	17, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
-	22, // 4: waybill.wire.ExportSpansResponse.fingerprint:type_name -> waybill.chain.Fingerprint
+	22, // 1: waybill.wire.ExportSpan.span:type_name -> waybill.chain.Span
+	11, // 2: waybill.wire.ExportSpansResponse.tiles:type_name -> waybill.wire.ExportTile
+	18, // 3: waybill.wire.ExportSpansResponse.imports:type_name -> waybill.wire.ExportSpansResponse.ImportsEntry
+	23, // 4: waybill.wire.ExportSpansResponse.fingerprint:type_name -> waybill.chain.Fingerprint
 	4,  // 5: waybill.wire.ExportProgress.calls:type_name -> waybill.wire.ExportSpansResponse
-	23, // 6: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
-	18, // 7: waybill.wire.BackupCheckpoint.without:type_name -> waybill.wire.BackupCheckpoint.WithoutEntry
-	21, // 8: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
-	24, // 9: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
-	19, // 10: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
-	20, // 11: waybill.wire.CompactCheckpoint.given_up:type_name -> waybill.wire.CompactCheckpoint.GivenUpEntry
-	25, // 12: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
-	26, // 13: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
-	26, // 14: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
-	21, // 15: waybill.wire.ExportTile.span:type_name -> waybill.chain.Span
-	21, // 16: waybill.wire.ExportTile.introduced:type_name -> waybill.chain.Span
-	27, // 17: waybill.wire.ExportTile.refs:type_name -> waybill.chain.Ref
-	24, // 18: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
-	28, // 19: waybill.wire.RestoreUnitRequest.mirror:type_name -> waybill.wire.Mirror
-	22, // 20: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
-	21, // 21: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
-	21, // 22: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
-	12, // 23: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
-	29, // 24: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
-	22, // 25: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
-	30, // 26: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
-	31, // 27: waybill.wire.RestoreCheckpoint.empty:type_name -> waybill.chain.Reverted
-	32, // 28: waybill.wire.RestoreCheckpoint.standby:type_name -> waybill.wire.StandbyCheckpoint
-	21, // 29: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
-	16, // 30: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
-	33, // 31: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
-	2,  // 32: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
-	7,  // 33: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
-	7,  // 34: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
-	0,  // 35: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
-	11, // 36: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
-	4,  // 37: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 38: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
-	4,  // 39: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
-	1,  // 40: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
-	12, // 41: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
-	37, // [37:42] is the sub-list for method output_type
-	32, // [32:37] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 6: waybill.wire.BackupCheckpoint.draft:type_name -> waybill.chain.Manifest
+	19, // 7: waybill.wire.BackupCheckpoint.without:type_name -> waybill.wire.BackupCheckpoint.WithoutEntry
+	22, // 8: waybill.wire.CompactUnitRequest.span:type_name -> waybill.chain.Span
+	25, // 9: waybill.wire.CompactUnitRequest.plan:type_name -> waybill.chain.Plan
+	20, // 10: waybill.wire.CompactCheckpoint.staged:type_name -> waybill.wire.CompactCheckpoint.StagedEntry
+	21, // 11: waybill.wire.CompactCheckpoint.given_up:type_name -> waybill.wire.CompactCheckpoint.GivenUpEntry
+	26, // 12: waybill.wire.ScheduleRow.schedule:type_name -> waybill.v1.BackupSchedule
+	27, // 13: waybill.wire.ScheduleRow.interim:type_name -> waybill.v1.Job
+	27, // 14: waybill.wire.ScheduleRow.upkeep:type_name -> waybill.v1.Job
+	10, // 15: waybill.wire.ScheduleRow.locked:type_name -> waybill.wire.LockedChain
+	22, // 16: waybill.wire.ExportTile.span:type_name -> waybill.chain.Span
+	22, // 17: waybill.wire.ExportTile.introduced:type_name -> waybill.chain.Span
+	28, // 18: waybill.wire.ExportTile.refs:type_name -> waybill.chain.Ref
+	25, // 19: waybill.wire.RestoreUnitRequest.plan:type_name -> waybill.chain.Plan
+	29, // 20: waybill.wire.RestoreUnitRequest.mirror:type_name -> waybill.wire.Mirror
+	23, // 21: waybill.wire.RestoreSum.original:type_name -> waybill.chain.Fingerprint
+	22, // 22: waybill.wire.RestoreCheckpoint.spans:type_name -> waybill.chain.Span
+	22, // 23: waybill.wire.RestoreCheckpoint.done:type_name -> waybill.chain.Span
+	13, // 24: waybill.wire.RestoreCheckpoint.sum:type_name -> waybill.wire.RestoreSum
+	30, // 25: waybill.wire.RestoreCheckpoint.pin:type_name -> waybill.chain.Pin
+	23, // 26: waybill.wire.RestoreCheckpoint.expected:type_name -> waybill.chain.Fingerprint
+	31, // 27: waybill.wire.RestoreCheckpoint.setup:type_name -> waybill.chain.Setup
+	32, // 28: waybill.wire.RestoreCheckpoint.empty:type_name -> waybill.chain.Reverted
+	33, // 29: waybill.wire.RestoreCheckpoint.standby:type_name -> waybill.wire.StandbyCheckpoint
+	22, // 30: waybill.wire.Protection.scope:type_name -> waybill.chain.Span
+	17, // 31: waybill.wire.Protection.checked:type_name -> waybill.wire.CheckCursor
+	34, // 32: waybill.wire.Protection.earlier:type_name -> waybill.chain.Tip
+	2,  // 33: waybill.wire.BackupWorker.ExportSpans:input_type -> waybill.wire.ExportSpansRequest
+	7,  // 34: waybill.wire.BackupWorker.CompactUnit:input_type -> waybill.wire.CompactUnitRequest
+	7,  // 35: waybill.wire.BackupWorker.CheckUnit:input_type -> waybill.wire.CompactUnitRequest
+	0,  // 36: waybill.wire.BackupWorker.TryStorage:input_type -> waybill.wire.TryStorageRequest
+	12, // 37: waybill.wire.RestoreWorker.RestoreUnit:input_type -> waybill.wire.RestoreUnitRequest
+	4,  // 38: waybill.wire.BackupWorker.ExportSpans:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 39: waybill.wire.BackupWorker.CompactUnit:output_type -> waybill.wire.ExportSpansResponse
+	4,  // 40: waybill.wire.BackupWorker.CheckUnit:output_type -> waybill.wire.ExportSpansResponse
+	1,  // 41: waybill.wire.BackupWorker.TryStorage:output_type -> waybill.wire.TryStorageResponse
+	13, // 42: waybill.wire.RestoreWorker.RestoreUnit:output_type -> waybill.wire.RestoreSum
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_backup_proto_init() }
@@ -1743,14 +1822,14 @@ func file_api_wire_backup_proto_init() {
 		return
 	}
 	file_api_wire_standby_proto_init()
-	file_api_wire_backup_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_wire_backup_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_backup_proto_rawDesc), len(file_api_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

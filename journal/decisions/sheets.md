@@ -43,7 +43,7 @@ on the exporting node. `verify` and dry runs still do.
 | Offset-value codes in the tournament | 5.2 s became 5.0. The tournament itself took a quarter less |
 | Tables of up to 16 MiB, where the node serves no client | 15 M rows from a full backup: 16.4 core-seconds became 13.9 to 15.1 |
 | The leader finds a large entry through a weak pointer, and sends it from where it lies | 14.1 became 12.1 and 12.6. It had read most tables back from their files |
-| Writing those tables with `O_DIRECT` | DIRECT |
+| Writing those tables with `O_DIRECT` | No gain on four busy cores, in five runs each way. It is the commit "Write the large tables of a restore past the page cache", and was reverted |
 | A shorter path through the reader for each version | Nothing. Not kept |
 | Another library's CRC-32C for side files | 4.1 GB/s became 4.4: it waits for memory. Not kept |
 

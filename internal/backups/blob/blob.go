@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -49,6 +50,8 @@ type Store interface {
 	Delete(ctx context.Context, names ...string) error
 	// Retentions returns what keeps each of some objects, in their order.
 	Retentions(ctx context.Context, names ...string) ([]Retention, error)
+	// Lock has the server keep the present version of each object until a time at least, whoever asks. Nothing undoes that.
+	Lock(ctx context.Context, until time.Time, names ...string) error
 }
 
 // Opener returns the store that a URL names. [Open] is the real one.

@@ -39,7 +39,7 @@ func (t s3Replies) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch succeeded := reply.StatusCode/100 == 2; {
 	case reply.StatusCode == http.StatusNotFound:
 		genuine = isErrorDocument
-	case succeeded && request.URL.Query().Has("list-type"):
+	case succeeded && request.URL.Query().Has("list-type"), succeeded && request.URL.Query().Has("versions"):
 		genuine = isListing
 	case succeeded && (request.Method == http.MethodPut || request.Method == http.MethodDelete):
 		genuine = func(body []byte) bool { return len(bytes.TrimSpace(body)) == 0 }
@@ -87,7 +87,7 @@ func isListing(start []byte) bool {
 			return false
 		}
 		if root, ok := token.(xml.StartElement); ok {
-			return root.Name.Local == "ListBucketResult" || root.Name.Local == "ListBucketV2Result"
+			return root.Name.Local == "ListBucketResult" || root.Name.Local == "ListBucketV2Result" || root.Name.Local == "ListVersionsResult"
 		}
 	}
 }

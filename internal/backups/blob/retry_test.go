@@ -36,7 +36,7 @@ func storeAt(t *testing.T, endpoint string, expected bool, sources ...credential
 	loc := Location{Bucket: "bucket", Endpoint: endpoint}
 	s, err := newServer(loc, nil, &credentialChain{sources: sources, expected: expected})
 	require.NoError(t, err)
-	return &s3Store{s, loc}
+	return &s3Store{server: s, loc: loc}
 }
 
 // role is a container's role, served on loopback. Its key is named after the fetch that gave it.

@@ -27,6 +27,8 @@ const confirmedBytes = 64
 type s3Store struct {
 	*server
 	loc Location
+	// version, unless it is empty, is the one that reads ask for.
+	version string
 }
 
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
@@ -113,6 +115,7 @@ func (s *s3Store) CopyRange(ctx context.Context, name string, off, n int64, to i
 	if err != nil {
 		return err
 	}
+	options.VersionID = s.version
 	var size int64
 	err = s.onObject(ctx, name, func(key string) error {
 		body, info, _, err := s.client.GetObject(ctx, s.loc.Bucket, key, options)
@@ -148,6 +151,7 @@ func (s *s3Store) wrongSize(name string, size, off, n int64) error {
 }
 
 func (s *s3Store) get(ctx context.Context, name string, options minio.GetObjectOptions) (data []byte, err error) {
+	options.VersionID = s.version
 	err = s.onObject(ctx, name, func(key string) error {
 		body, info, _, err := s.client.GetObject(ctx, s.loc.Bucket, key, options)
 		if err != nil {
@@ -218,7 +222,7 @@ func (s *s3Store) classify(name string, err error) *api.Error {
 	switch status := reply.StatusCode; {
 	case errors.Is(err, errOtherVersion):
 		return api.Errorf(api.Code_REFUSED, "%s: %v", object, err)
-	case reply.Code == minio.NoSuchKey:
+	case reply.Code == minio.NoSuchKey, reply.Code == minio.NoSuchVersion:
 		return api.Errorf(api.Code_NOT_FOUND, "%s does not exist", object)
 	case reply.Code == minio.NoSuchBucket:
 		return api.Errorf(api.Code_INVALID, "the bucket of %s does not exist; create it, or correct the URL", object)

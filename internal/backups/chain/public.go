@@ -49,7 +49,7 @@ func PublicSetup(setup *chainpb.Setup) *api.ClusterSetup {
 		public.Settings[s.Name] = s.Value
 	}
 	for _, s := range setup.Schedules {
-		schedule := &api.BackupSchedule{Url: s.Url, Every: s.Every, FullEvery: s.FullEvery, Keep: s.Keep}
+		schedule := &api.BackupSchedule{Url: s.Url, Every: s.Every, FullEvery: s.FullEvery, Keep: s.Keep, Lock: s.Lock}
 		if s.Span != nil {
 			schedule.Span = &api.BackupSpan{From: s.Span.Start, To: s.Span.End}
 		}

@@ -5,3 +5,6 @@ const Sheets Feature = V7
 
 // CopiesInBlocks lets the copy of a range carry blocks of tables as they are stored.
 const CopiesInBlocks Feature = V7
+
+// LockedBackups is a schedule's lock, which a node of the last release would pass over.
+const LockedBackups Feature = V7

@@ -108,6 +108,9 @@ func (r runner) backUp(ctx context.Context, run *run) ([]byte, error) {
 		return nil, err
 	}
 	r.tidy(ctx, run.store, run.handle.ID(), mayShelve(link.Manifest), func() ([]string, error) { return run.inUse(ctx, link.Writers) })
+	if err := run.lock(ctx, link); err != nil {
+		return nil, err
+	}
 	result := link.Public(run.location.Key)
 	result.Without = run.without()
 	return result.MarshalVT()

@@ -44,7 +44,7 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 	if err != nil {
 		return nil, err
 	}
-	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Keep: req.Keep, Span: req.Span}
+	set := &api.BackupSchedule{Url: location.String(), Every: req.Every, FullEvery: req.FullEvery, Keep: req.Keep, Lock: req.Lock, Span: req.Span}
 	err = inTurn(ctx, func(tx *kv.Tx) (changes bool, err error) {
 		err = editRowIn(tx, scheduleTable, scheduleVersion, location, func(tx *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
 			now := tx.ReadTimestamp()
@@ -64,7 +64,7 @@ func (s *Service) SetSchedule(ctx context.Context, req *api.BackupSchedule) (*ap
 }
 
 func sameOrders(a, b *api.BackupSchedule) bool {
-	return a.Url == b.Url && a.Every == b.Every && a.FullEvery == b.FullEvery && a.Keep == b.Keep && proto.Equal(a.Span, b.Span)
+	return a.Url == b.Url && a.Every == b.Every && a.FullEvery == b.FullEvery && a.Keep == b.Keep && a.Lock == b.Lock && proto.Equal(a.Span, b.Span)
 }
 
 // checkSchedule refuses a schedule whose every backup would fail. A server that is down may come back, and on one
@@ -77,6 +77,9 @@ func (s *Service) checkSchedule(ctx context.Context, req *api.BackupSchedule) er
 	if req.Keep < 0 {
 		return api.Errorf(api.Code_INVALID, "the time to keep backups for cannot be negative")
 	}
+	if req.Lock < 0 || time.Duration(req.Lock) > maxLock {
+		return api.Errorf(api.Code_INVALID, "backups can be locked for up to 100 years, not for %v", time.Duration(req.Lock))
+	}
 	if _, err := chain.Wanted(req.Span); err != nil {
 		return err
 	}
@@ -85,6 +88,9 @@ func (s *Service) checkSchedule(ctx context.Context, req *api.BackupSchedule) er
 	store, err := s.cfg.Blobs(ctx, req.Url)
 	if err == nil {
 		err = archive.Claim(ctx, store, s.cfg.Cluster)
+	}
+	if err == nil && req.Lock != 0 {
+		err = store.Lock(ctx, time.Now().Add(min(time.Duration(req.Lock), time.Hour)), chain.OwnerName)
 	}
 	if api.HasCode(err, api.Code_UNAVAILABLE) || api.HasCode(err, api.Code_DISK_FULL) {
 		return nil

@@ -37,10 +37,11 @@ with --keep it expires older times.`,
 	keys, every, fullEvery := addOptionalSpanFlags(cmd), time.Hour, 168*time.Hour
 	cmd.Flags().Var((*positiveDuration)(&every), "every", "the time between backups")
 	cmd.Flags().Var((*positiveDuration)(&fullEvery), "full-every", "the time between full backups")
-	var keep time.Duration
+	var keep, lock time.Duration
+	cmd.Flags().Var((*positiveDuration)(&lock), "lock", "have the bucket's object lock keep each time for at least this long, which nothing can undo")
 	cmd.Flags().Var(retention{(*positiveDuration)(&keep)}, "keep", "expire what only times older than this need (default: keep everything)")
 	cmd.RunE = a.request(changing(func(ctx context.Context, db *waybill.DB, args []string) error {
-		s, err := db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: args[0], Every: every, FullEvery: fullEvery, Keep: keep, Span: keys()})
+		s, err := db.SetBackupSchedule(ctx, waybill.BackupSchedule{URL: args[0], Every: every, FullEvery: fullEvery, Keep: keep, Lock: lock, Span: keys()})
 		if err != nil {
 			return err
 		}
@@ -86,7 +87,7 @@ func scheduleListCommand(a *app) *cobra.Command {
 }
 
 func showKeep(s waybill.BackupSchedule) string {
-	return either(s.Keep == 0, "everything", s.Keep.String())
+	return either(s.Keep == 0, "everything", s.Keep.String()) + either(s.Lock == 0, "", ", locked for "+s.Lock.String())
 }
 
 // scheduleOrders has what an operator has said of a schedule.
@@ -94,6 +95,9 @@ func scheduleOrders(s waybill.BackupSchedule) apijson.Object {
 	o := apijson.Object{}.With("url", s.URL).With("every", s.Every.String()).With("full_every", s.FullEvery.String())
 	if s.Keep != 0 {
 		o = o.With("keep", s.Keep.String())
+	}
+	if s.Lock != 0 {
+		o = o.With("lock", s.Lock.String())
 	}
 	if s.Span != nil {
 		o = o.With("span", apijson.Span(s.Span.From, s.Span.To))

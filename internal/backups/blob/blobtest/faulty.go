@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -23,6 +24,7 @@ const (
 	OpGetRange    Op = "get-range"
 	OpList        Op = "list"
 	OpDelete      Op = "delete"
+	OpLock        Op = "lock"
 )
 
 // Call is one operation on its way to or from a [Faulty].
@@ -159,6 +161,15 @@ func (s *faultyStore) Delete(ctx context.Context, names ...string) (failure erro
 
 func (s *faultyStore) Retentions(ctx context.Context, names ...string) ([]blob.Retention, error) {
 	return s.store.Retentions(ctx, names...)
+}
+
+func (s *faultyStore) Lock(ctx context.Context, until time.Time, names ...string) error {
+	for _, name := range names {
+		if err := s.do(ctx, OpLock, name, nil, func() error { return s.store.Lock(ctx, until, name) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *faultyStore) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -22,13 +23,15 @@ type Memory struct {
 	*Faulty
 	mu      sync.Mutex
 	objects map[string][]byte // never changed in place
+	// locks has what Lock has asked for, by path.
+	locks map[string]time.Time
 	// Retention, if it is set before the server is used, says what keeps an object of some name. As on a real server, that stops no Delete.
 	Retention func(name string) blob.Retention
 }
 
 // NewMemory returns an empty server.
 func NewMemory() *Memory {
-	m := &Memory{objects: map[string][]byte{}}
+	m := &Memory{objects: map[string][]byte{}, locks: map[string]time.Time{}}
 	m.Faulty = NewFaulty(func(_ context.Context, url string) (blob.Store, error) {
 		loc, err := blob.ParseURL(url)
 		return directory{m, loc.Bucket + "/" + loc.Key("")}, err
@@ -134,6 +137,25 @@ func (d directory) Retentions(_ context.Context, names ...string) ([]blob.Retent
 		if d.server.Retention != nil {
 			found[i] = d.server.Retention(name)
 		}
+		d.server.mu.Lock()
+		if until := d.server.locks[d.root+name]; until.After(time.Now()) {
+			found[i] = blob.Retention{Versioned: true, LockedUntil: until}
+		}
+		d.server.mu.Unlock()
 	}
 	return found, nil
+}
+
+func (d directory) Lock(_ context.Context, until time.Time, names ...string) error {
+	for _, name := range names {
+		if _, err := d.read(name); err != nil {
+			return err
+		}
+		d.server.mu.Lock()
+		if until.After(d.server.locks[d.root+name]) {
+			d.server.locks[d.root+name] = until
+		}
+		d.server.mu.Unlock()
+	}
+	return nil
 }
