@@ -13,6 +13,7 @@ import (
 // last release, so a new one must be listed. Zero says that only the node that takes the call acts on it. A node of the last release
 // refuses any field that it does not know, so a client sets none unless its caller has asked for what is new.
 var requestFields = map[protoreflect.FullName]uint32{
+	"waybill.v1.BackupSchedule.lock":             uint32(LockedBackups),
 	"waybill.v1.CheckIndexRequest.name":          uint32(Indexes),
 	"waybill.v1.CreateIndexRequest.fields":       uint32(Indexes),
 	"waybill.v1.CreateIndexRequest.id":           uint32(Indexes),
