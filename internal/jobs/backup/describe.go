@@ -78,7 +78,7 @@ func (a *attempt) setup(ctx context.Context) (*chainpb.Setup, error) {
 			return nil, err
 		}
 		s := row.Schedule
-		kept := &chainpb.Schedule{Url: s.Url, Every: s.Every, FullEvery: s.FullEvery, Keep: s.Keep}
+		kept := &chainpb.Schedule{Url: s.Url, Every: s.Every, FullEvery: s.FullEvery, Keep: s.Keep, Lock: s.Lock}
 		if s.Span != nil {
 			kept.Span = &chainpb.Span{Start: s.Span.From, End: s.Span.To}
 		}
