@@ -78,7 +78,8 @@ func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent
 // Heard says that something has come from a store.
 func (b *Book) Heard(store wire.StoreID) {
 	p, now := b.With(store), int64(b.cfg.Mono())
-	if p.heard.Store(now); now >= b.heard.Swap(now)+int64(stillTime) {
+	p.heard.Store(now)
+	if now >= b.heard.Swap(now)+int64(stillTime) {
 		b.resumed.Store(now)
 	}
 	if !p.watched.Load() {

@@ -37,8 +37,9 @@ func against(store wire.StoreID, req *wire.Request) *wire.Request {
 	return req
 }
 
-// despite gives a request to a follower as a client does that has no answer from a store, and follows it to a new holder.
-func despite(c *Cluster, silent, follower wire.StoreID, req *wire.Request) *wire.Response {
+// despite gives a request to a follower as a client does that has no answer from store 1, and follows it to a new holder.
+func despite(c *Cluster, follower wire.StoreID, req *wire.Request) *wire.Response {
+	const silent wire.StoreID = 1
 	c.T.Helper()
 	time.Sleep(callersPatience)
 	r := <-c.Start(follower, against(silent, req))
@@ -71,8 +72,8 @@ func TestSilentHolderIsReplacedWithinAPermit(t *testing.T) {
 			unwanted := c.Route("t").Term
 			read := c.Must(Get("k", 0)).Timestamp
 			c.Cut(1, true)
-			require.Less(t, timed(func() { require.Greater(t, despite(c, 1, 2, Put("k", "new")).Timestamp, read) }), 90*time.Millisecond)
-			require.Less(t, timed(func() { despite(c, 1, 3, Put("m", "new")) }), callersPatience+10*time.Millisecond, "the store is known to be silent")
+			require.Less(t, timed(func() { require.Greater(t, despite(c, 2, Put("k", "new")).Timestamp, read) }), 90*time.Millisecond)
+			require.Less(t, timed(func() { despite(c, 3, Put("m", "new")) }), callersPatience+10*time.Millisecond, "the store is known to be silent")
 			c.Cut(1, false)
 			time.Sleep(time.Second)
 			require.Equal(t, "new", Value(c.Must(Get("k", 0))))
@@ -137,7 +138,7 @@ func TestOnlyTheFollowerWithTheLongerLogStands(t *testing.T) {
 		c.Must(Put("k", "new"))
 		c.Crash(1)
 		c.SetFilter(nil)
-		require.Less(t, timed(func() { require.Equal(t, "new", Value(despite(c, 1, 2, Get("k", 0)))) }), 100*time.Millisecond)
+		require.Less(t, timed(func() { require.Equal(t, "new", Value(despite(c, 2, Get("k", 0)))) }), 100*time.Millisecond)
 	})
 }
 
@@ -148,7 +149,7 @@ func TestFollowersThatPollAtOnceDoNotSplitTheVote(t *testing.T) {
 		c.Crash(1)
 		require.Less(t, timed(func() {
 			other := c.Start(3, against(1, Get("k", 0)))
-			despite(c, 1, 2, Get("k", 0))
+			despite(c, 2, Get("k", 0))
 			<-other
 		}), 50*time.Millisecond)
 		require.Equal(t, term+1, c.Route("k").Term)
@@ -159,7 +160,7 @@ func TestSlowFollowerLeavesTheLeaseToTheOther(t *testing.T) {
 	onPermittedRange(t, 3, func(c *Cluster) {
 		c.SetSlow(2)
 		c.Crash(1)
-		require.Less(t, timed(func() { despite(c, 1, 2, Get("k", 0)) }), 50*time.Millisecond)
+		require.Less(t, timed(func() { despite(c, 2, Get("k", 0)) }), 50*time.Millisecond)
 		require.Equal(t, wire.StoreID(3), c.Route("k").Holder)
 	})
 }
@@ -179,7 +180,7 @@ func TestOustedHolderServesNoStaleRead(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		c.Must(Get("k", 0))
 		c.Cut(1, true)
-		despite(c, 1, 2, Put("k", "new"))
+		despite(c, 2, Put("k", "new"))
 		requireSentAway(c, 1, Get("k", 0))
 	})
 }
@@ -190,7 +191,7 @@ func TestPermitDoesNotRenewARevokedLease(t *testing.T) {
 		c.Split("m")
 		c.Must(Put("m", "other"))
 		c.Cut(1, true)
-		despite(c, 1, 2, Put("k", "new"))
+		despite(c, 2, Put("k", "new"))
 		var lost atomic.Int64
 		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
 			return to != 1 || m.Permit != nil && (m.Permit.Answer == nil || lost.Add(1) > 2)
