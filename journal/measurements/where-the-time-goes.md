@@ -11,7 +11,7 @@ One machine of 32 cores carries an eighth of that rate. Its processes share one 
 | 16 client machines of 8 cores | [Twelve had too little room](fleet-main-job.md#what-the-third-run-showed) |
 | 20 M shipments, and then 200 M with most memory taken away | The first compares with earlier runs, and its purge ends in minutes. The second fills half of each disk |
 
-**Mostly waiting.** In no phase did the nodes use a third of their cores. Jobs wait for round trips and for one robbed machine, and requests for rounds and for robbed machines.
+**Mostly waiting.** The nodes used about a quarter of their cores, or a third on cold data. The latency limits were missed in every run. Jobs wait for round trips and for one robbed machine, and requests for rounds and for robbed machines.
 
 ## The first table
 
@@ -102,3 +102,37 @@ The restores had `5cd7385a`. Hosts took 13% of the servers' time, and 63% from o
 |---|---|---|---|---|
 | First run | 2.1 | 2.3 | 0.2 | 3.9 |
 | Second, with `quick_failover` on | 0.11 | 0.35 | 0.78 | 2.2 |
+
+## Data three times the memory
+
+One run of `5cd7385a` on the second run's machines, with 220 M shipments. A node held 12.5 GB at first and 15 at the end. It had 4.2 GiB of memory, the rest being kept out of use, and `--cache 640MiB`.
+To save time, `backup_rate` and `import_rate` were four times their defaults. **Not reached:** 2 TB, 20 minutes, the purge, faults and restores. Disks answered in 0.3 ms, perhaps from their hosts' memory.
+
+**The nodes carried the rate, far outside the limits, and 0.75% of the requests failed.** All 1.77 billion rows were right afterwards.
+
+| Phase | Took | Limit | Half, 90%, last | Code | Sending and reading | Disk | Stolen | Idle | Why |
+|---|---|---|---|---|---|---|---|---|---|
+| Load, 120 GB | 218 | 48 (b) | Not extracted | 7 | 19 | 1 | 9 | 63 | As before. Disks filled evenly, to within 5% |
+| Traffic | 553 | Given | All together | 24 | 31 | 3 | 9 | 33 | See below |
+| Full backup, 102 GB | 282 | 18 (b); 80 (c) | 153, 242, 281 | 23 | 31 | 3 | 10 | 34 | A long tail. Tasks are dealt once, by holder, and the last node's took 64 s against 40 |
+| Import until held, 160 M rows | 101 | 5 (b); 25 (c) | 91, 92, 92 | 24 | 32 | 2 | 7 | 34 | Sorting 26 s and ingesting 62, with no tail |
+| Its abort | 7.6 | 0.2 (d) | One node drives it | 26 | 32 | 3 | 5 | 35 | Commits |
+| Import that commits | 132 | 5 (b); 25 (c) | 95, 96, 97 | 27 | 33 | 3 | 7 | 31 | Sorting 25 s, ingesting 66, and then 35 of steps in the ranges |
+
+Reads had a median of 17 ms and transactions of 69. Their p99 was 49 s, and 10 s in the median second. The nodes used 88 cores, for 26,000 row operations a core-second.
+
+- **The seconds were spent in the clients.** On most holders a get took under 4 ms on average. The busiest had cut their credit from about 550 calls to under 100, which is the likely cause. That was not tested.
+- **A client with a backlog is short of CPU,** and all were, for 49 to 345 s. One machine, which lost a fifth of its time to its host, fell about a minute behind. The 7.2 M failures are nearly all requests that still waited in clients at the end.
+- A holder made 18,000 reads of its disk a second. Starting them, on the threads that also serve the network, took 17% of its CPU.
+
+## What stands in the way
+
+| | Shown by |
+|---|---|
+| Rounds and beats: a commit takes 18 ms on its holder, where the network and the disk need 3.4 | The requests' tables |
+| The hottest keys' locks, which keep the transactions' p99 over 200 ms in the calmest seconds | `by_second` in the reports |
+| On cold data, requests that queue in clients while a third of the servers' time is idle | The last table |
+| Restores and full backups wait for one node, since its work is not moved once dealt | Their last columns |
+| These hosts: the echo alone has a p99 of 30 to 50 ms, so they cannot show whether 10 is met | The echo |
+
+The two clusters took 292 core-hours. `bench/fleet` has the reports: `main-job-30.json`, `main-job-30-second.json` and `cold-30.json`.
