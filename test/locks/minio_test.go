@@ -113,7 +113,8 @@ func TestLockedTimesOutlastAllThatTheCredentialsAllow(t *testing.T) {
 		}
 	}
 	for i, key := range kept {
-		if put(key, "ransom"); i%2 == 0 {
+		put(key, "ransom")
+		if i%2 == 0 {
 			require.NoError(t, client.RemoveObject(ctx, "locked", key, minio.RemoveObjectOptions{}))
 		}
 	}
