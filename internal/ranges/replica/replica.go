@@ -141,6 +141,8 @@ type Replica struct {
 	trust   trust
 	sealing sealing
 	records txn.Records
+	// readFor is the index of the last split for which the disk was read off the loop.
+	readFor uint64
 	shape   shape
 	room    room
 
@@ -189,6 +191,12 @@ type view struct {
 
 // Open returns the replica whose applied state is m. It may be called on any goroutine.
 func Open(env *Env, m command.Machine) (*Replica, error) {
+	r, err := openBare(env, m)
+	return r, cmp.Or(err, r.loadRecords())
+}
+
+// openBare leaves the records to its caller.
+func openBare(env *Env, m command.Machine) (*Replica, error) {
 	d := m.State.Range
 	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
 	r.backing = lease.NewBacking(r.peer)
@@ -202,7 +210,7 @@ func Open(env *Env, m command.Machine) (*Replica, error) {
 	if env.Births.recent(d) {
 		r.vouch(0)
 	}
-	return r, cmp.Or(err, r.loadRecords())
+	return r, err
 }
 
 func (r *Replica) peer(store wire.StoreID) lease.Peer { return r.env.Liveness.Peer(store) }
