@@ -65,11 +65,22 @@ The model found no wrong answer in the first build.
 
 ## Figures
 
-They are in [the manual](../../docs/performance.md).
+[The manual](../../docs/performance.md) has those of lookups, writes and imports. None is from an idle machine. In those runs 5% of the machine's time was stolen at most.
+
+For keys without an index, one tree was built with and without the checks in the holder and the node. The two ran `bench handover --rows 50000 --rates 10000 --duration 5s` in turn, three times, on two shared cores.
+
+| Row operations per core-second | Without the checks | With them |
+|---|---|---|
+| Reads only | 40,600 (38,600–42,000) | 41,700 (32,800–43,900) |
+| With posts | 19,700 (19,100–21,600) | 19,200 (19,000–20,300) |
+| With hand-overs | 16,700 (16,000–17,100) | 16,000 (15,800–16,200) |
+
+The ranges overlap, and those runs could not show a cost under about 5%. So three nodes were profiled for 28 s under the ledger mix, beside an index on another prefix. The checks had 0.06 s of 24.7 s.
+In `bench index`, a put beside an index took 112 (106–121) µs of CPU, and 98 (94–105) before there was one. That is not explained: the later run has twice the rows, and follows the indexed puts, whose stale entries are then swept.
 
 ## What stands in the way
 
-- **One node fills an index.** At the measured rate, ten billion rows take hours, and a restore's job waits for that. The work divides by keys, as a restore's units do.
+- **One node fills an index.** At the rate measured on two cores, ten billion rows take 20 hours, and a restore's job waits for that. The work divides by keys, as a restore's units do.
 - **An import under an index takes every range of that index through each of its steps,** and two such imports commit one at a time. That hurts many small imports under an index of thousands of ranges.
 - **A hot key under an index has a part in another range with each commit.** That was not measured.
 - **A standby keeps all stale entries** until its promotion.
