@@ -78,3 +78,8 @@ Single runs, so they show only the order of magnitude.
 - Under the race detector, Go 1.26 crashed in `time.AfterFunc(0, ...)` inside a `synctest` bubble, which
   gRPC's `bufconn` calls for each connection. Timers that are already due run on the caller's thread with
   one race context for the whole bubble, which is the likely cause. The tests use `net.Pipe` instead.
+
+## Every node has a caller
+
+A test that news reaches 24 nodes within a second failed in about one run of 300. Only callers push news, and with two partners drawn at random a seventh of the nodes have no caller.
+Three such in a row took three intervals. One partner is now the next live member in order. News then reached all within 250 ms in 100 runs of 100, and before in none of five.

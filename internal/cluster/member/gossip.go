@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,9 @@ type Gossip struct {
 
 	mu     sync.Mutex
 	called map[string]bool
+	// followed is the successor that was last called for being that, and followedAt when.
+	followed   string
+	followedAt time.Time
 	// answered is when each node's last call was.
 	answered map[uint32]time.Time
 	// warnings spaces out the reports of nodes that refuse to gossip.
@@ -147,6 +151,9 @@ func (g *Gossip) keepPartner(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := g.cfg.Table.Changed()
 		live, silent := g.addresses()
+		if successor := g.neglected(true); successor != "" {
+			live = []string{successor}
+		}
 		if !g.call(ctx, live, tenure+rand.N(tenure)) && !g.call(ctx, silent, 0) {
 			wait(ctx, exchangeInterval, changed)
 		}
@@ -167,9 +174,27 @@ func (g *Gossip) seek(ctx context.Context) {
 	}
 }
 
+// neglected returns the address of the next live member in order, if this node should be calling that and is not. News is pushed
+// only by callers, and by chance alone a seventh of the nodes would have none. One that does not answer is tried once in a tenure.
+func (g *Gossip) neglected(take bool) string {
+	live, _ := g.addresses()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(live) <= partners || g.called[live[0]] || g.followed == live[0] && time.Since(g.followedAt) < tenure {
+		return ""
+	}
+	if take {
+		g.followed, g.followedAt = live[0], time.Now()
+	}
+	return live[0]
+}
+
+// addresses lists the other members in a ring, from the one after this.
 func (g *Gossip) addresses() (live, silent []string) {
 	t := g.cfg.Table
-	for _, m := range t.Members() {
+	members := t.Members()
+	own := max(slices.IndexFunc(members, func(m *wire.Member) bool { return m.Store == t.self }), 0)
+	for _, m := range slices.Concat(members[own:], members[:own]) {
 		switch {
 		case m.Store == t.self:
 		case t.Live(m.Store):
@@ -206,7 +231,7 @@ func (g *Gossip) call(ctx context.Context, addresses []string, period time.Durat
 			return answered
 		}
 		g.cfg.Exchanged()
-		if time.Since(began) >= period {
+		if time.Since(began) >= period || g.neglected(false) != "" {
 			return true
 		}
 		wait(ctx, minExchangeGap, nil)

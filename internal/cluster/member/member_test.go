@@ -135,6 +135,19 @@ func TestNewsReachesEveryNodeWithinASecond(t *testing.T) {
 	})
 }
 
+func TestNoNodeWaitsForItsOwnNextCallToLearnNews(t *testing.T) {
+	simulate(t, 24, func(t *testing.T, _ *world, nodes []*node) {
+		for revision := range uint64(8) {
+			nodes[3*revision].SetPolicy(&wire.Policy{Revision: 1 + revision})
+			time.Sleep(exchangeInterval / 2)
+			for _, n := range nodes {
+				require.Equal(t, 1+revision, n.Policy().GetRevision(), "at node %d", n.Self())
+			}
+			time.Sleep(exchangeInterval)
+		}
+	})
+}
+
 func TestWorkGrowsNoFasterThanTheMemberList(t *testing.T) {
 	for _, size := range []int{6, 24} {
 		simulate(t, size, func(t *testing.T, _ *world, nodes []*node) {
