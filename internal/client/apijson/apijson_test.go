@@ -210,6 +210,15 @@ func TestRequestThatTakesTooLongIsNotCalledInvalid(t *testing.T) {
 	}
 }
 
+// Bug 2560.
+func TestLargeRequestThatStallsBeforeOrAfterItsObjectIsNotCalledInvalid(t *testing.T) {
+	whole := `{"get":[` + strings.Repeat(`{"key":"k"},`, 6000) + `{"key":"k"}]}`
+	for _, text := range []string{whole, strings.Repeat(" ", len(whole))} {
+		_, err := apijson.ReadTxn(io.MultiReader(strings.NewReader(text), iotest.ErrReader(context.DeadlineExceeded)))
+		require.True(t, api.HasCode(err, api.Code_UNAVAILABLE), "%v", err)
+	}
+}
+
 // Bug 1314.
 func TestNullDoesNotMakeAnotherCall(t *testing.T) {
 	_, err := apijson.ReadTxn(strings.NewReader(`{"id":null,"then":[{"add":{"key":"a","delta":1}}]}`))

@@ -2,6 +2,7 @@ package apijson
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"slices"
@@ -24,7 +25,7 @@ func inPieces(r io.Reader, lists []string, each func(io.Reader) error) error {
 	c := &cutter{source: io.MultiReader(bytes.NewReader(bytes.TrimPrefix(head, byteOrderMark)), r), each: each}
 	c.tokens = json.NewDecoder(c)
 	if open, _ := c.tokens.Token(); open != json.Delim('{') {
-		return errNoObject
+		return cmp.Or(c.failure, errNoObject)
 	}
 	for seen := map[string]bool{}; c.tokens.More(); {
 		token, err := c.tokens.Token()
@@ -43,7 +44,7 @@ func inPieces(r io.Reader, lists []string, each func(io.Reader) error) error {
 		return notValid(err)
 	}
 	if _, err := c.tokens.Token(); err != io.EOF {
-		return errMore
+		return cmp.Or(c.failure, errMore)
 	}
 	return nil
 }
@@ -54,6 +55,8 @@ type cutter struct {
 	read   int64
 	tokens *json.Decoder
 	each   func(io.Reader) error
+	// failure is that of the source, which says nothing of the text.
+	failure error
 }
 
 // Read keeps the decoder from gathering more than one piece can hold.
@@ -66,6 +69,9 @@ func (c *cutter) Read(p []byte) (int, error) {
 	}
 	n, err := c.source.Read(p[:min(len(p), pieceBytes)])
 	c.read += int64(n)
+	if err != nil && err != io.EOF {
+		c.failure = notValid(err)
+	}
 	return n, err
 }
 
