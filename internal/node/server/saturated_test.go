@@ -17,7 +17,6 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/node/server"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 const cappedReads, coldRows = 500, 8000
@@ -109,9 +108,6 @@ func TestCallersBeyondADisksQueueWaitAndAreServed(t *testing.T) {
 }
 
 func TestASplitDelaysNoCachedRowWhileTheDiskIsAtItsCap(t *testing.T) {
-	if known.Issue(t, "A split delays cached rows while the disk is at its cap", "a cached row waited") {
-		return
-	}
 	c := startCapped(t)
 	var calls sync.WaitGroup
 	defer calls.Wait()

@@ -56,7 +56,7 @@ func (r *Replica) Stage(batch *mvcc.Batch) {
 			r.env.Host.Fatal(fmt.Errorf("entry %d of range %d: %w", e.Index, r.id.Range, err))
 			break
 		}
-		if c.Slow() {
+		if c.Slow() || r.needsDisk(e.Index, c) {
 			save = true
 			break
 		}
@@ -221,11 +221,9 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	r.group.Reconfigure(old, d)
 	r.strangers = nil
 	r.reconsiderSeal(old, d)
-	if !d.Span().Equal(old.Span()) {
-		if err := r.loadRecords(); err != nil {
-			r.env.Host.Fatal(err)
-			return
-		}
+	var moved []*txn.Record
+	if c.Right != nil { // A merge has loaded its records off the loop.
+		moved = r.records.Split(d.Span())
 	}
 	if own {
 		r.holderApplied()
@@ -237,7 +235,7 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	r.publish()
 	var right *Replica
 	if c.Right != nil {
-		right = r.openRight(c, own)
+		right = r.openRight(c, moved, own)
 	}
 	r.env.Host.Reshaped(r, right)
 	r.backAgain()
@@ -248,16 +246,10 @@ func (r *Replica) reshape(old *wire.Descriptor, c *command.Command, own bool) {
 	}
 }
 
-// loadRecords finds the range's parts, while the engine has all that has applied.
-func (r *Replica) loadRecords() error {
-	return r.records.Load(func(visit func(key, id, value []byte) error) error {
-		return r.env.Engine.Records(command.PartKind, r.desc().Span(), visit)
-	})
-}
-
 // openRight makes the replica of a split's new range, whose first holder should be this range's.
-func (r *Replica) openRight(c *command.Command, own bool) *Replica {
-	right, err := Open(r.env, command.NewMachine(c.Right, c.Timestamp))
+func (r *Replica) openRight(c *command.Command, parts []*txn.Record, own bool) *Replica {
+	right, err := openBare(r.env, command.NewMachine(c.Right, c.Timestamp))
+	right.records.Inherit(parts)
 	var removed bool
 	if err == nil {
 		removed, err = HasTombstone(r.env.Engine, right.id)

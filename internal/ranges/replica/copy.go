@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -187,7 +186,10 @@ func (r *Replica) replaceData(ctx context.Context, data *mvcc.Staged, m command.
 		copyOverMerge.Hit()
 		replaced = append(replaced, other.desc().Span())
 	}
-	return data.Apply(span.NewSet(replaced...)[0], append(Locals(m), tombstones...)...)
+	if err := data.Apply(span.NewSet(replaced...)[0], append(Locals(m), tombstones...)...); err != nil {
+		return err
+	}
+	return r.loadRecordsIn(m.State.Range.Span())
 }
 
 // suspend takes the replica out of its group, while its data is replaced or removed.
@@ -210,7 +212,7 @@ func (r *Replica) reopen(m command.Machine) (err error) {
 	r.lacksEntry.Store(false)
 	r.readPaused = false
 	r.group, err = consensus.Open(r.env.Log, r.id, &r.machine)
-	if err = cmp.Or(err, r.loadRecords()); err != nil {
+	if err != nil {
 		r.env.Host.Fatal(err)
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -113,16 +114,40 @@ func (r *Records) Save(engine Engine) {
 
 // Load starts afresh from an engine that lacks nothing. parts must visit those that it has for the range.
 func (r *Records) Load(parts func(visit func(key, id, value []byte) error) error) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.kept = index[*Record]{}
-	return parts(func(key, id, value []byte) error {
+	var found Records // Readers do not wait for the disk meanwhile.
+	err := parts(func(key, id, value []byte) error {
 		if len(value) > maxKeptBytes {
 			value = nil
 		}
-		r.add(command.PartKind, key, id, value, true)
+		found.add(command.PartKind, key, id, value, true)
 		return nil
 	})
+	r.Inherit(found.kept.all())
+	return err
+}
+
+// Split keeps the parts of some keys, and returns the others. The engine must lack nothing.
+func (r *Records) Split(keys span.Span) (others []*Record) {
+	var own []*Record
+	for _, part := range r.List(command.PartKind) {
+		if keys.Contains(part.Key) {
+			own = append(own, part)
+		} else {
+			others = append(others, part)
+		}
+	}
+	r.Inherit(own)
+	return others
+}
+
+// Inherit starts afresh from parts that the engine has.
+func (r *Records) Inherit(parts []*Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.kept = index[*Record]{}
+	for _, part := range parts {
+		r.kept.add(nonceOf(part.ID), part)
+	}
 }
 
 // Value returns a record's value, or nil if the engine must be asked.
