@@ -56,6 +56,9 @@ type Options struct {
 
 const maxBufferBytes = 512 << 20
 
+// The cache is a quarter of the memory by default. So a tree of directFrom times its size has little in the system's cache.
+const directFrom = 32
+
 // spareName is the file that holds room for a flush.
 const spareName = "RESERVE"
 
@@ -183,6 +186,7 @@ func (db *DB) Close() error {
 			s.file.Close()
 		}
 	}
+	db.cache.Close()
 	return err
 }
 

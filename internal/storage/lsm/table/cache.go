@@ -14,6 +14,7 @@ type Cache struct {
 
 	pages, files clock
 	reads        readCounts
+	direct       directReads
 	// latest is the first damage of the table that was last found to have any.
 	damage, latest atomic.Pointer[Damage]
 }

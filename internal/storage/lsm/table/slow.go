@@ -63,16 +63,20 @@ func (d *SlowDisk) left(read transfer, cached func() bool) time.Duration {
 	return end.Sub(now)
 }
 
-// readCached is the system's, but refuses until the transfer has ended.
-func (d *SlowDisk) readCached(t *Table, fd uintptr, into []byte, offset int64) (read bool) {
+// readCached is try, but refuses until the transfer has ended.
+func (d *SlowDisk) readCached(t *Table, offset int64, try func() bool) (read bool) {
 	if d == nil {
-		return readCached(fd, into, offset)
+		return try()
 	}
+	tried := false
 	left := d.left(transfer{t, offset}, func() bool {
-		read = readCached(fd, into, offset)
+		read, tried = try(), true
 		return read
 	})
-	return read || left <= 0 && readCached(fd, into, offset)
+	if !tried {
+		t.cache.direct.start() // as a second try would
+	}
+	return read || left <= 0 && try()
 }
 
 // start is told of a transfer that is about to be started.
@@ -89,7 +93,7 @@ func (d *SlowDisk) await(t *Table, into []byte, offset int64) {
 	}
 	read := transfer{t, offset}
 	left := d.left(read, func() bool {
-		return t.file.atOnce(func(fd uintptr) bool { return readCached(fd, into, offset) })
+		return t.file.atOnce(func(fd uintptr) bool { return t.cache.direct.read(t, fd, into, offset, false) })
 	})
 	if left > 0 {
 		holdThread(left)
