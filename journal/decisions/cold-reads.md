@@ -70,7 +70,7 @@ A refused `RWF_NOWAIT` read starts a transfer, so a bound on the queue alone wou
 | Failing the excess at once | A fixed number of callers, or `DB.Go`, is promised to wait and not fail |
 | Counting the wait as load until the disk is plainly saturated | The cut in credit keeps the disk's queue short, so it never looks saturated |
 
-**Left open.** A split reads its ranges' records on the store's loop, behind the 64 others: 0.3 s at that cap. Reads that waited for that split then went to the disk all at once, outside the queue.
+A split [read its ranges' records on the store's loop](../bugs/2370-split-behind-a-capped-disk.md), behind the 64 others. It no longer does.
 
 ## The rig
 
@@ -84,7 +84,39 @@ A wrapper of the file system would not see brief reads, which go by the descript
 
 Below the cap nothing changed that two alternating runs could show: at 1 ms and 12,000 requests a second, a request took 142 and 122 µs of CPU before, and 120 and 137 after.
 
-**Not tried:** direct reads through io_uring. A bare read costs 8 µs that way, against 25 by threads. It would bypass the page cache, which is the only cache of blocks.
+## Direct reads, a batch at a time
+
+On the fleet, the refused read that starts a transfer took 16% of a cold node's CPU, all of it on the reactor. A program in C timed the other ways, in turns, on blocks of 7.8 KB. The machine was shared.
+
+| Thread's CPU for a read, µs: to start it; in all | Alone | In batches of 4 | Of 8 |
+|---|---|---|---|
+| `RWF_NOWAIT`, then a read that waits | 34; 51 | 22; 30 | 17; 23 |
+| The same after `POSIX_FADV_RANDOM` | 32; 48 | 23; 30 | 19; 24 |
+| All started by one `io_submit`, through the page cache | 38; 54 | 18; 25 | 14; 19 |
+| io_uring, through the page cache | 34; 53 | 17; 25 | 14; 20 |
+| **io_uring, direct** | 28; 43 | **12; 17** | **9; 12** |
+
+We had expected one call for a batch to be the gain. It is the page cache that costs: its pages must be taken, listed and later dropped. So misses now go directly, where that cache is of little use: the tables are over 32 times `--cache`, and a fifth of
+the recent brief reads have missed it. One miss in 16 still goes through it, so that it gets the hot blocks, which scans need.
+
+- **Linux's older asynchronous I/O does it, not io_uring.** Containers' default filter of system calls, which our chart asks for, bars io_uring. And io_uring ends a transfer on the thread that began it, which Go may have put to sleep.
+- **No caller changed.** A brief read queues its transfer, and the first second try of any request starts them all. The blocks stay in a ring of 8 MiB, since a request that needs two begins again with the first.
+- **Any failure falls back** to the ordinary read, which finds damage, and is all that simulated disks and other systems run.
+
+Three nodes of 0.28 GB with 3 MiB of cache served the quiet ledger at 30,000 requests a second, from two handles with gaps of 3 ms, with `--cold --disk-delay 1ms`. Direct reads were on in every other 200 ms. The machine's load average was 88 and 125, so there is no figure for latency.
+
+| Samples, off and on, without merges | Direct from half of the reads missing, and one in 8 cached | As it is |
+|---|---|---|
+| In reads of tables | 15,678; 12,224 | 12,582; 9,252 |
+| In the reactor's gets from the tree | 10,176; 7,004 | 8,663; 5,623 |
+| **All** | 64,757; 61,713: **−4.7%** | 57,314; 54,363: **−5.1%** |
+
+**The price.** With a small `--cache` on a machine whose memory would hold the store, the page cache fills 16 times slower after a reboot, but for what scans and merges read. A table that is read directly takes a second descriptor.
+
+**What stands in the way.** The target of 10 µs and 4 KiB for a miss is not met. Gets were still 30% of those nodes' CPU, of which the kernel had about 12, indexes and filters 8, and decompressing blocks of 32 KiB 3.
+A miss is looked up three or four times: in its packet's gets, as a request on the reactor, and once or twice by a worker. Parking it at the first would save about 5%, by the samples of the tries between.
+
+Jobs are still not charged for their reads. In one cold run of the whole main job at 15,000 requests a second, they had 8% of the samples that start a transfer: backups 4, the survey 2, searches for deleted rows 1, and imports 0.4.
 
 ## A hot row lost its slot
 
