@@ -40,8 +40,13 @@ var txnBugs = []bug{
 	},
 	{
 		"X3", "a merged range does not know of the parts that came with its new keys",
-		[]edit{{"internal/ranges/replica/apply.go", "if err := r.loadRecords(); err != nil {", "if err := error(nil); err != nil {"}},
+		[]edit{{"internal/ranges/replica/slow.go", "return r.loadRecordsIn(m.State.Range.Span())", "return nil"}},
 		storeTests, "TestMergeKeepsRowsOutcomesAndParts",
+	},
+	{
+		"X3", "a split's new range does not know of the parts that came with its keys",
+		[]edit{{"internal/ranges/replica/apply.go", "right.records.Inherit(parts)", "right.records.Inherit(parts[:0])"}},
+		storeTests, "TestDividedPartKeepsItsLocksAndIsWrittenWhole",
 	},
 	{
 		"X4", "a resent commit is evaluated again",
