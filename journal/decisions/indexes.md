@@ -65,7 +65,19 @@ The model found no wrong answer in the first build.
 
 ## Figures
 
-[The manual](../../docs/performance.md) has those of lookups, writes and imports. None is from an idle machine. In those runs 5% of the machine's time was stolen at most.
+**All are rough,** and so the manual has none: three nodes and the load shared two cores of a busy machine. Each is the median of three runs, with their range.
+
+`bench index --rows 300000 --duration 3s` offers 10,000 puts a second. In its runs, 3 to 5% of the machine's time was stolen.
+
+| | Without an index | With one | Target |
+|---|---|---|---|
+| Lookup of 20 rows, median, ms | | 1.7 (1.6–1.8) | 3 |
+| The nodes' CPU for a put, µs | 98 (94–105) | 246 (242–253) | As much as a transaction that moves a key by hand: 412 (412–449) |
+| Import of 300,000 rows among as many, s | 2.9 (2.7–3.7) | 3.9 (3.8–4.7) | Twice as long |
+| The nodes' CPU for that import, s | 1.6 (1.6–2.6) | 3.6 (3.3–4.2) | |
+| Filling an index of 600,000 rows, s | | 4.3 (3.9–4.3) | |
+
+The import's CPU more than doubles, so it may miss its target where that is the limit.
 
 For keys without an index, one tree was built with and without the checks in the holder and the node. The two ran `bench handover --rows 50000 --rates 10000 --duration 5s` in turn, three times, on two shared cores.
 
@@ -76,7 +88,7 @@ For keys without an index, one tree was built with and without the checks in the
 | With hand-overs | 16,700 (16,000–17,100) | 16,000 (15,800–16,200) |
 
 The ranges overlap, and those runs could not show a cost under about 5%. So three nodes were profiled for 28 s under the ledger mix, beside an index on another prefix. The checks had 0.06 s of 24.7 s.
-In `bench index`, a put beside an index took 112 (106–121) µs of CPU, and 98 (94–105) before there was one. That is not explained: the later run has twice the rows, and follows the indexed puts, whose stale entries are then swept.
+In `bench index`, a put beside an index took 112 (106–121) µs of CPU, and 98 (94–105) before there was one. That is not explained: the later run has twice the rows in the cluster, and follows the indexed puts, whose stale entries are then swept.
 
 ## What stands in the way
 
