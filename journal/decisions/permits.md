@@ -7,7 +7,19 @@ A killed, paused or cut-off holder stopped its ranges' writes for the 1.8 s of i
 
 ## Results
 
-Six nodes at 3,000 requests a second shared four cores of a crowded machine, with the setting on and off side by side, in one run of 20 s. Through a kill and a pause, transactions had a p99 of 27 ms against 1,417, and a p99.9 of 67 against 1,827.
+`bench slow --nodes 6 --handles 24 --duration 20s`, with the setting on and off side by side, and hedged reads in both. All of it shared four cores of a crowded machine, so these are starved runs, and single ones.
+Cells are the transactions' p99 / p99.9 / slowest, in ms.
+
+| Phase | Cores that the host took, of 32 | Off | On |
+|---|---|---|---|
+| `kill+pause`, first version | 0.6 | 1,417 / 1,827 / 1,917 | 27 / 67 / 143 |
+| `calm`, first version | 3.8 | 132 / 179 / 268 | 146 / 218 / 561 |
+| `kill+pause` | 1.6 | 1,483 / 1,851 / 1,942 | 103 / 152 / 210 |
+| `one` | 1.4 | 244 / 387 / 430 | 119 / 242 / 305 |
+| `calm` | 1.4 | 102 / 184 / 214 | 99 / 137 / 156 |
+
+When calm, the first version took 9% more of the nodes' CPU, and the last 5%: 346 µs a request against 330. The target is 3%. On 30 machines at 1.7 million requests a second, where permits ride, nodes took 56 cores against 55.
+[There](../measurements/where-the-time-goes.md), the slowest write through a pause fell from 2.1 s to 0.11, and through a kill from 2.3 s to 0.35.
 
 ## Options
 
@@ -65,7 +77,8 @@ A node that loses leases so four times in 10 s, and twice as often as most peers
 | | |
 |---|---|
 | [The search of real stores](search.md) | One more ending, in which an ousted holder meets the old disk. With `-search-permits`, all histories of one move have permits, seals included. No loss |
-| Seeds | 926 with permits gave no wrong answer, and the two stalls above |
+| Seeds | About 2,500 with permits gave no wrong answer. The first 926 had the two stalls above, and the rest none. All but 60 ran before the last changes to lengths and watches |
+| The fault suite | Two runs of four minutes, with no violation |
 | 14 planted bugs | All caught |
 
 Seals needed no new rule. The follower that takes one checks that it still backs the holder, and it cannot revoke without the store that is sealed out.
