@@ -35,7 +35,16 @@ A node's router and its courier also go by the store's own verdict of silence. A
 Over 15 runs, about one fault in twenty had a call of 150 to 230 ms, which waited for a part and then for a tick of its holder.
 A commit that has added to a counter, and whose answer is lost, takes 255 to 290 ms: its repeat waits out the clocks (X17).
 
-RESULTS
+In the [small main job](hedged-reads.md#under-load), on shared cores, permits and these changes took the transactions' p99 from 1,614 ms to 90, where the calm seconds had 77. Reads had 31 and 30.
+
+The main job at machine size then ran six times, with permits, and with hedges off and on in turn. **Only the first run counts, and it had no hedges.** The machine's host took about 10 to 14 of its 32 cores in the others, which all fell behind for good or were stopped.
+
+| That run, in ms | p50 | p99 | p99.9 | Slowest |
+|---|---|---|---|---|
+| Reads | 4.2 | **9.9** | 36 | 2,040 |
+| Transactions | 16.9 | **42.5** | 116 | 1,671 |
+
+It did 42,700 row operations a core-second. The p99 in the kill's second was 90 and 131 ms, in the cut's 23 and 123, and in the healing's 23 and 147. A few calls still waited for 1 to 2 s, in the cut, at its end, and once when calm. Those were not traced.
 
 ## Wrong guesses
 
