@@ -14,15 +14,12 @@ const (
 	breakTime = 50 * time.Microsecond
 )
 
-// NoBreaks is the share of work that may only yield.
-const NoBreaks = 2.0
-
 // Breaks interrupts long work on the processor, so that requests do not wait for the scheduler to. Yielding is not
 // enough: Go looks at the network only when no goroutine is ready, or every 10 ms. One goroutine uses it.
 // A nil Breaks takes none.
 type Breaks struct {
-	// Share, unless it is nil, says how much of one core the work may take now. At 1, breaks are as short as can be.
-	Share func() float64
+	// Hurried, unless it is nil, says when the work may only yield.
+	Hurried func() bool
 
 	steps int
 	began time.Time
@@ -41,26 +38,14 @@ func (b *Breaks) Did(steps int) bool {
 }
 
 func (b *Breaks) look() {
-	b.steps = 0
-	if !b.began.IsZero() {
-		worked := time.Since(b.began)
-		if worked < stint {
-			return
-		}
-		b.rest(worked)
+	switch b.steps = 0; {
+	case b.began.IsZero():
+	case time.Since(b.began) < stint:
+		return
+	case b.Hurried != nil && b.Hurried():
+		runtime.Gosched()
+	default:
+		time.Sleep(breakTime)
 	}
 	b.began = time.Now()
-}
-
-func (b *Breaks) rest(worked time.Duration) {
-	share := 1.0
-	if b.Share != nil {
-		share = b.Share()
-	}
-	if share > 1 {
-		runtime.Gosched()
-		return
-	}
-	// A much longer stint has been waiting, for the disk or for a core.
-	time.Sleep(max(time.Duration(float64(min(worked, 2*stint))*(1/share-1)), breakTime))
 }

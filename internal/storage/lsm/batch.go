@@ -92,7 +92,6 @@ func (db *DB) Commit(b *Batch) error {
 	active := db.state.Load().active
 	wasSmall := active.Bytes() < db.idleBytes()
 	active.Add(b.entries)
-	db.commits.Add(1)
 	if wasSmall && active.Bytes() >= db.idleBytes() {
 		db.wakeFlusher.send()
 	}

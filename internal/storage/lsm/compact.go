@@ -34,10 +34,7 @@ type job struct {
 type compaction struct {
 	jobs    []job
 	workers int
-	urgency float64
 	urgent  bool
-	// short says that the disk is short of room, which the inputs take until the end.
-	short bool
 	// frees says that it is done for the space, so that it may use the disk's last. It then writes about so many bytes.
 	frees  bool
 	writes int64
@@ -188,20 +185,19 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 			return false, fmt.Errorf("freeing space takes %d bytes first: %w", c.writes, syscall.ENOSPC)
 		}
 	}
-	c.short = db.opts.Disk.Full()
 	sieves := db.sievesOf(v.state.tree)
 	var jobs errgroup.Group
 	jobs.SetLimit(c.workers)
 	for _, j := range c.jobs {
 		jobs.Go(func() error {
-			return db.runJob(v.state.tree, j, category, sieves, func() float64 { return db.compactionShare(&c) })
+			return db.runJob(v.state.tree, j, category, sieves, func() bool { return c.urgent || db.backlog(db.state.Load().tree) >= urgentBacklog })
 		})
 	}
 	// The jobs that did succeed free their inputs' space, which may be what the others lacked.
 	return true, cmp.Or(jobs.Wait(), db.save())
 }
 
-func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, share func() float64) error {
+func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, hurried func() bool) error {
 	drained := t.drained(j.first, j.target)
 	runs := append(slices.Clip(drained), t.runs[j.target])
 	out := &Builder{db: db, tableBytes: db.tableBytes(t, &t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target != t.level(lowest), category: category}
@@ -211,7 +207,7 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 	defer out.Discard()
 	result, moves := movable(runs, j.merged)
 	if !moves {
-		if err := db.mergeJob(out, t, j, sieves(), share); err != nil {
+		if err := db.mergeJob(out, t, j, sieves(), hurried); err != nil {
 			return err
 		}
 		result = out.take()
@@ -256,7 +252,7 @@ func replacedIn(runs []run, all []replacement) span.Set {
 	return span.NewSet(spans...)
 }
 
-func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, share func() float64) (err error) {
+func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func() bool) (err error) {
 	above := coverOf(newIterator(nil, 0, nil, t.runs[:j.first], j.merged, 0))
 	defer func() { err = cmp.Or(err, above.Close()) }()
 	end := j.target + 1 + len(t.absorbed(j.first, j.target))
@@ -282,7 +278,7 @@ func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, share func() f
 	for _, over := range it.runs[:it.usedRuns] {
 		over.Once = true
 	}
-	return db.merge(out, it, below, dead, !j.sifts, share)
+	return db.merge(out, it, below, dead, !j.sifts, hurried)
 }
 
 // movable returns the slices in a span if they can go to the last run as they are: they are all of one upper

@@ -86,7 +86,6 @@ type DB struct {
 	mu sync.Mutex
 	// roomy is signalled when frozen buffers have been flushed.
 	roomy    sync.Cond
-	commits  atomic.Uint64
 	requests []*flushRequest
 	// retired is the earlier states that may still have readers, and obsolete the tables that only those need.
 	retired  []*state

@@ -141,14 +141,17 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 	if len(frozen) == 0 && last.Bytes() == 0 && !replaces {
 		return db.save()
 	}
-	share := func() float64 {
+	hurried := func() bool {
 		db.trouble.progress()
-		return db.flushShare(len(requests) > 0)
+		db.mu.Lock()
+		defer db.mu.Unlock()
+		s := db.state.Load()
+		return len(requests)+len(db.requests) > 0 || len(s.frozen) > 1 || s.active.Bytes() > db.opts.BufferBytes/2
 	}
 	out := db.NewBuilder()
 	out.blockBytes, out.folders = db.smallBlockBytes(), true
 	defer out.Discard()
-	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.heldFrom(0), nil, true, share); err != nil {
+	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.heldFrom(0), nil, true, hurried); err != nil {
 		return err
 	}
 	db.edit(len(frozen), func(e *edit) {

@@ -3,6 +3,7 @@ package lsm
 import (
 	"cmp"
 
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
@@ -11,10 +12,10 @@ var probeCopied = probe.New("compaction_copied_a_block")
 
 // merge writes all that an iterator has, but for erasures of what the runs below cannot hold. It closes the iterator.
 // It leaves out what dead names, unless that is nil. With copies, dead is not asked about the newest entries of a block that stays whole.
-// It takes a share of one core, for the sake of requests.
-func (db *DB) merge(out *Builder, it *Iterator, below []run, dead func(entry.Entry) bool, copies bool, share func() float64) (err error) {
+// It takes breaks for the sake of requests, unless it is hurried.
+func (db *DB) merge(out *Builder, it *Iterator, below []run, dead func(entry.Entry) bool, copies bool, hurried func() bool) (err error) {
 	const entriesPerBlock = 8 // copying one costs about as much as merging so many
-	breaks := db.breaksFor(share)
+	breaks := pace.Breaks{Hurried: func() bool { return hurried() || db.opts.Scale > 1 }}
 	keep := func(e entry.Entry) bool { return (!e.Erasure() || mayHold(below, e)) && (dead == nil || !dead(e)) }
 	for ok := it.SeekGE(it.bounds.Start); ok && err == nil; ok = it.Next() {
 		var copied bool

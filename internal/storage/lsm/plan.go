@@ -66,7 +66,6 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 	tier, full := db.fullTier(t)
 	sink := db.sinkUrgency(t)
 	urgency := max(young, full, sink)
-	c.urgency = urgency
 	c.workers, c.urgent = effort(urgency, cores.Available())
 	switch {
 	case urgency < 1:
@@ -94,6 +93,13 @@ func (db *DB) plan(t *tree) (c compaction, err error) {
 		c.jobs, err = db.divide(t, t.level(0), t.level(lowest), &db.sunk, c.workers)
 	}
 	return c, err
+}
+
+// effort returns how many jobs may run at once, and whether they take no breaks. It rises by steps: a range's
+// replicas flush in time with each other, and requests need the cores that all of them would take at once.
+func effort(urgency float64, cores int) (workers int, urgent bool) {
+	helpers := max(int(urgency*youngRuns)-urgentBacklog+1, 0)
+	return min(1+helpers, max(cores/2, 1), mostWorkers), helpers > 0
 }
 
 // usesTiers reports false for a tree so small that its young runs go straight to the lowest level.
