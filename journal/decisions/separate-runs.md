@@ -48,6 +48,15 @@ The medians differ by 8.5%, where we had estimated 3 to 5. With no traffic, thre
 **Costs.** Each table is a side file of the log, whose frame waits for two more syncs. A commit empties the row cache between the import's first key and its last. Until its run is merged, a scan there reads one more block.
 Blocks under 64 KiB and purges still go through the buffer.
 
+## An even pace
+
+In the runs above, merges' busiest second fell from 2.8 or 2.9 cores to between 1.6 and 2.0, with no pacing added. In the two runs before with little wait for the host, 3 and 6 seconds, apart from the faults and the three after each, had a reads' p99 of 12 ms or more. Now at most one has.
+The nodes still swing between 5 and 10 cores. The peaks are the faults and the purge, whose deletions are clients' transactions.
+
+"Give merges a quarter of a core while they keep up" has a merge beside writes sleep three times as long as it works, and less as it falls behind. It is reverted, since **it was never run at machine size**, and by estimate the runs that linger cost reads 0.5% of the CPU.
+At a fifth of the size, merges' busiest 200 ms took 0.57 and 0.72 cores with it, and 0.78 without. We had taken a merge to use a whole core. But its breaks of 50 µs often last a millisecond, so at machine size it takes about 0.4.
+The trial to make is at 320,000 requests/s, where the cores are nearly full.
+
 ## What else the engine costs, and what did not pay
 
 Of about 395 core-seconds, gets that miss the row cache now take 32, compactions 25, timelines 18, inserts 12, imports 12 and flushes 6. A miss takes about 13 µs in a run at a fifth of the size: 4 in the system call, of which the copy is 1.2,
