@@ -43,7 +43,8 @@ on the exporting node. `verify` and dry runs still do.
 | Offset-value codes in the tournament | 5.2 s became 5.0. The tournament itself took a quarter less |
 | Tables of up to 16 MiB, where the node serves no client | 15 M rows from a full backup: 16.4 core-seconds became 13.9 to 15.1 |
 | The leader finds a large entry through a weak pointer, and sends it from where it lies | 14.1 became 12.1 and 12.6. It had read most tables back from their files |
-| Writing those tables with `O_DIRECT` | No gain on four busy cores, in five runs each way. It is the commit "Write the large tables of a restore past the page cache", and was reverted |
+| Writing those tables with `O_DIRECT` | Idle, three runs in turn: 83 MB a core-second (80–86) against 88 (81–89) without. It is the commit "Write the large tables of a restore past the page cache", and was reverted |
+| All that was kept. Idle, three runs in turn, 16 M rows | Full backup: 51.8 (42.7–54.6) became 88.4 (80.6–88.5), and 3.5 s became 3.2. The chain: 33.9 (31.6–36.0) became 35.2 (33.4–36.8), which is within the noise, in the same 6.6 s. **Both aims are missed** |
 | A shorter path through the reader for each version | Nothing. Not kept |
 | Another library's CRC-32C for side files | 4.1 GB/s became 4.4: it waits for memory. Not kept |
 
@@ -82,6 +83,7 @@ So it helps where old rows lie still, and not under writes that are spread evenl
 ## What stands in the way
 
 - **The chain.** It has 2.5 versions for each row, and each of its sheets has changed, so nothing is copied. No step takes over a fifth. Hashing, decompressing, compressing and the kernel's copies alone come to about 4 of the 13.9 above. The way round is the schedule's merge.
-- **The ratio** of the chain's time to the full backup's grew, since only the latter became cheaper.
+- **A full backup** still costs 2.3 times the floor. In a profile, half is replication and writing, and a fifth the tables' heads and filters.
+- **The chain takes 2.0 times the full backup's time** at 2.9 GB, where they keep only 6 and 5 of 12 cores busy. What they wait for was not measured. Nothing was run at 20 GB.
 - **A large store is still written twice.** By the rules for joining, tables of 16 MiB stay as they are up to about 128 GB a node. Larger tables need larger entries in the log, or tables that replicas fetch beside it.
 - **On 30 nodes** the time is the tail: a slow node holds the leases of its units' ranges, so repeating its units elsewhere would not help.
