@@ -6,15 +6,14 @@ package indexing
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"slices"
-	"strings"
 	"unsafe"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/jsonfield"
 	"github.com/tallowmere/waybill/internal/base/keys"
 )
 
@@ -23,8 +22,6 @@ const MaxFieldBytes = 1024
 
 // endOfFields sorts below every type's byte.
 const endOfFields = 0
-
-var errTwice = errors.New("is given twice")
 
 // Append appends a row's entry, or nothing if the row has none. It fails with INVALID for a row that cannot be indexed.
 func Append(dst []byte, x *wire.Index, key, value []byte) ([]byte, error) {
@@ -36,7 +33,7 @@ func Append(dst []byte, x *wire.Index, key, value []byte) ([]byte, error) {
 	head := len(entry)
 	var refusal error
 	for _, path := range x.Fields {
-		field, err := member(object, path)
+		field, err := jsonfield.Find(object, path)
 		if err == nil && !isScalar(field) {
 			return dst, nil
 		}
@@ -90,31 +87,3 @@ func isObject(value []byte) bool {
 }
 
 func isScalar(v gjson.Result) bool { return v.Type != gjson.Null && v.Type != gjson.JSON }
-
-// member finds a field by its path. A dot is nesting or else part of a name. Programs differ in which of two readings they
-// take, so the index takes neither.
-func member(object gjson.Result, path string) (found gjson.Result, err error) {
-	var room [2]string
-	met := room[:0]
-	object.ForEach(func(key, value gjson.Result) bool {
-		rest, leads := strings.CutPrefix(path, key.Str)
-		if !leads || rest != "" && rest[0] != '.' {
-			return true
-		}
-		if rest != "" {
-			inner := gjson.Result{}
-			if value.IsObject() {
-				inner, err = member(value, rest[1:])
-			}
-			value = inner
-		}
-		if slices.Contains(met, rest) || found.Exists() && value.Exists() {
-			err = errTwice
-		}
-		if met = append(met, rest); value.Exists() {
-			found = value
-		}
-		return err == nil
-	})
-	return found, err
-}

@@ -47,9 +47,17 @@ func indexCreateCommand(a *app) *cobra.Command {
 A row is in the index if each of the fields is a string, a number or a boolean. Read it with 'waybill scan --index'.`,
 		Example: "  waybill index create by-depot --prefix shipment/ --on depot,route.eta",
 	}
-	prefix := cmd.Flags().String("prefix", "", "index the keys that begin with `P`; '' is all keys")
+	prefix := cmd.Flags().String("prefix", "", "index the keys that begin with `P`")
+	all := cmd.Flags().Bool("all-keys", false, "index all keys, in place of a --prefix")
 	fields := cmd.Flags().StringSlice("on", nil, "the `FIELD`s, with dots for nesting")
-	_, _ = cmd.MarkFlagRequired("prefix"), cmd.MarkFlagRequired("on")
+	_ = cmd.MarkFlagRequired("on")
+	cmd.MarkFlagsMutuallyExclusive("prefix", "all-keys")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *prefix == "" && !*all {
+			return usagef("name the rows to index with --prefix, or give --all-keys")
+		}
+		return nil
+	}
 	a.runIndexJob(cmd, func(ctx context.Context, db *waybill.DB, name string, opts waybill.IndexOptions) (waybill.IndexResult, error) {
 		return db.CreateIndex(ctx, waybill.Index{Name: name, Prefix: []byte(*prefix), Fields: *fields}, opts)
 	}, func(name string, r waybill.IndexResult) error {

@@ -32,3 +32,12 @@ func TestScanByAnIndex(t *testing.T) {
 	s.ok("index", "drop", "by-depot")
 	s.fails(3, "not_found", "scan", "--index", "by-depot")
 }
+
+func TestAnIndexOfAllKeysAndAScanMeanTheSameByAField(t *testing.T) {
+	s := clusterShell(t)
+	s.ok("put", "a", `{"route":{"eta":2}}`)
+	s.ok("put", "b", `{"route.eta":1}`)
+	s.run(2, "index", "create", "by-eta", "--all-keys=false", "--on", "route.eta")
+	s.ok("index", "create", "by-eta", "--all-keys", "--on", "route.eta")
+	require.Equal(t, "b\t1\na\t2\n", s.ok("scan", "--index", "by-eta", "--fields", "route.eta"))
+}

@@ -7,8 +7,10 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/tidwall/gjson"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/jsonfield"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
@@ -23,7 +25,7 @@ type rowView struct {
 func addViewFlags(cmd *cobra.Command) *rowView {
 	v := &rowView{}
 	cmd.Flags().BoolVar(&v.keysOnly, "keys-only", false, "leave out the values")
-	cmd.Flags().StringSliceVar(&v.fields, "fields", nil, "print the fields `A,B` of JSON values in place of the values")
+	cmd.Flags().StringSliceVar(&v.fields, "fields", nil, "print the fields `A,B` of JSON values in place of the values, with dots for nesting")
 	cmd.MarkFlagsMutuallyExclusive("keys-only", "fields")
 	cmd.Args = cobra.MatchAll(cmd.Args, func(*cobra.Command, []string) error {
 		for i, name := range v.fields {
@@ -43,9 +45,18 @@ func (v *rowView) columns() []string {
 	return []string{"key", "value"}
 }
 
+// members returns a value's top-level members, and those of the view's fields that lie deeper.
 func (v *rowView) members(value []byte) (members map[string]json.RawMessage) {
 	if json.Unmarshal(value, &members) != nil || members == nil {
 		v.others++
+		return nil
+	}
+	for _, name := range v.fields {
+		if _, has := members[name]; !has && strings.Contains(name, ".") {
+			if field, err := jsonfield.Find(gjson.ParseBytes(value), name); err == nil && field.Exists() {
+				members[name] = json.RawMessage(field.Raw)
+			}
+		}
 	}
 	return members
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -59,6 +61,21 @@ func TestAFieldIsConvertedExactlyOrFailsWithItsKey(t *testing.T) {
 	}
 }
 
+// An import of CSV stores the column route.eta under that very name.
+func TestAFieldIsTheOneThatAnIndexFinds(t *testing.T) {
+	for value, want := range map[string]string{
+		`{"route":{"eta":1}}`: "1", `{"route.eta":"2"}`: "2", `{"route":"sea","route.eta":3}`: "3", `{"route":[{"eta":4}]}`: "<null>", `{"routes":{"eta":5}}`: "<null>",
+	} {
+		got, err := cell(t, "route.eta:int", rows.Entry{Value: []byte(value)})
+		require.NoError(t, err, value)
+		require.Equal(t, want, got.String(), value)
+	}
+	for _, value := range []string{`{"route":{"eta":1,"eta":2}}`, `{"route":{"eta":1},"route":{}}`, `{"route":{"eta":1},"route.eta":2}`} {
+		_, err := cell(t, "route.eta:int", rows.Entry{Value: []byte(value)})
+		require.ErrorContains(t, err, `the field "route.eta" of key "k" is given twice`, value)
+	}
+}
+
 func TestOnlyADeletionMayLackAnObjectForItsFields(t *testing.T) {
 	got, err := cell(t, "a:int", rows.Entry{Deleted: true})
 	require.NoError(t, err)
@@ -67,6 +84,20 @@ func TestOnlyADeletionMayLackAnObjectForItsFields(t *testing.T) {
 		_, err := cell(t, "a:int", rows.Entry{Value: []byte(value)})
 		require.ErrorContains(t, err, `the value of key "k" is no JSON object`, value)
 	}
+}
+
+// The library logs a warning for a short decimal in a wide type, which would land among a command's JSON errors.
+func TestNoDecimalIsWarnedOf(t *testing.T) {
+	var logged bytes.Buffer
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged)
+	for precision := 1; precision <= narrowDigits; precision++ {
+		lowest := "-" + strings.Repeat("9", precision)
+		got, err := cell(t, fmt.Sprintf("a:decimal(%d,0)", precision), rows.Entry{Value: []byte(`{"a":` + lowest + `}`)})
+		require.NoError(t, err)
+		require.Equal(t, lowest, got.String())
+	}
+	require.Empty(t, logged.String())
 }
 
 func TestAVersionKeepsItsAuthor(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/tidwall/gjson"
 
 	"github.com/tallowmere/waybill/api"
 )
@@ -26,9 +25,7 @@ type Layout struct {
 
 // field is a column that comes from a member of each row's JSON value.
 type field struct {
-	name string
-	// path is in gjson's syntax.
-	path string
+	name, path string
 	kind
 }
 
@@ -72,18 +69,14 @@ func New(fields string, text bool) (*Layout, error) {
 }
 
 func newField(name, path, typeName string) (field, error) {
-	steps := strings.Split(path, ".")
-	if slices.Contains(steps, "") {
+	if slices.Contains(strings.Split(path, "."), "") {
 		return field{}, api.Errorf(api.Code_INVALID, "the field %q has a stray dot", path)
-	}
-	for i, step := range steps {
-		steps[i] = gjson.Escape(step)
 	}
 	if name == "" {
 		name = path
 	}
 	k, err := kindOf(typeName)
-	return field{name: name, path: strings.Join(steps, "."), kind: k}, err
+	return field{name: name, path: path, kind: k}, err
 }
 
 // ordered is a group whose columns stay in the order in which they were added. A plain one sorts them.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/jsonfield"
 	"github.com/tallowmere/waybill/internal/base/rows"
 )
 
@@ -31,6 +32,8 @@ type File struct {
 	// batch has values for each column, and held the bytes of keys, values and authors that they point to.
 	batch [][]parquet.Value
 	held  []byte
+	// searches is room for a row's, one for each field.
+	searches []jsonfield.Search
 	// size is that of all rows. The last batch and the last row group ended at batched and grouped.
 	size, batched, grouped uint64
 }
@@ -86,9 +89,22 @@ func (f *File) addFields(v *rows.Entry) error {
 	if !v.Deleted && (!object.IsObject() || !utf8.Valid(v.Value) || !gjson.ValidBytes(v.Value)) {
 		return api.Errorf(api.Code_INVALID, "the value of key %q is no JSON object, and so has no fields; export a span that has only such values", v.Key)
 	}
+	f.searches = f.searches[:0]
+	for i := range f.fields {
+		f.searches = append(f.searches, jsonfield.Search{Path: f.fields[i].path})
+	}
+	object.ForEach(func(key, value gjson.Result) bool {
+		for i := range f.searches {
+			f.searches[i].See(key.Str, &value)
+		}
+		return true
+	})
 	for i := range f.fields {
 		field, cell := &f.fields[i], parquet.NullValue()
-		if member := object.Get(field.path); member.Type != gjson.Null {
+		if err := f.searches[i].Err; err != nil {
+			return api.Errorf(api.Code_INVALID, "the field %q of key %q %v", field.name, v.Key, err)
+		}
+		if member := f.searches[i].Found; member.Type != gjson.Null {
 			var fits bool
 			if cell, fits = field.convert(member); !fits {
 				return api.Errorf(api.Code_INVALID, "the field %q of key %q is not %s", field.name, v.Key, field.wants)

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// A decimal of up to narrowDigits is an int64, and one of up to wideDigits has wideBytes.
-	narrowDigits, wideDigits, wideBytes = 18, 38, 16
-	secondsPerDay                       = 24 * 60 * 60
+	// A decimal of up to shortDigits is an int32, one of up to narrowDigits an int64, and one of up to wideDigits has wideBytes.
+	shortDigits, narrowDigits, wideDigits, wideBytes = 9, 18, 38, 16
+	secondsPerDay                                    = 24 * 60 * 60
 )
 
 // kind is a field's type.
@@ -132,7 +132,9 @@ func toInt(text string) (parquet.Value, bool) {
 
 func decimal(precision, scale int) kind {
 	physical := parquet.Int64Type
-	if precision > narrowDigits {
+	if precision <= shortDigits {
+		physical = parquet.Int32Type
+	} else if precision > narrowDigits {
 		physical = parquet.FixedLenByteArrayType(wideBytes)
 	}
 	limit, modulus := tenToThe(precision), new(big.Int).Lsh(big.NewInt(1), 8*wideBytes)
@@ -143,6 +145,8 @@ func decimal(precision, scale int) kind {
 			switch n := scaled(text, scale); {
 			case n == nil || n.CmpAbs(limit) >= 0:
 				return parquet.Value{}, false
+			case precision <= shortDigits:
+				return parquet.Int32Value(int32(n.Int64())), true
 			case precision <= narrowDigits:
 				return parquet.Int64Value(n.Int64()), true
 			default:
