@@ -18,6 +18,10 @@ const (
 	// A router makes so many inquiries a second about nodes that seem well, and about those that are failing.
 	wellInquiries, wellBurst       = 40, 2
 	failingInquiries, failingBurst = 200, 32
+	// An inquiry is a false alarm if the node speaks meanwhile, and keeps its lease. Under overload nearly all are. They use no
+	// credit, so hundreds of routers would keep a cluster overloaded with them alone (A4). After so many, a router makes no more.
+	wellAlarms, wellAlarmBurst       = 1, 4
+	failingAlarms, failingAlarmBurst = 2, 16
 	// Each one that finds a failing node's range with a new holder lets the session make earnedInquiries more, since that
 	// seldom loses only one lease. Any other node has probably handed it off, and earns fewer.
 	earnedInquiries, fewerInquiries, mostInquiries = 64, 2, 1024
@@ -30,11 +34,19 @@ const (
 var probeInquired = probe.New("inquired_after_holder")
 
 // inquiryLimits are a router's.
-type inquiryLimits struct{ well, failing *rate.Limiter }
+type inquiryLimits struct{ well, failing inquiryLimit }
+
+type inquiryLimit struct{ all, falseAlarms *rate.Limiter }
 
 func newInquiryLimits() inquiryLimits {
-	return inquiryLimits{rate.NewLimiter(wellInquiries, wellBurst), rate.NewLimiter(failingInquiries, failingBurst)}
+	return inquiryLimits{
+		well:    inquiryLimit{rate.NewLimiter(wellInquiries, wellBurst), rate.NewLimiter(wellAlarms, wellAlarmBurst)},
+		failing: inquiryLimit{rate.NewLimiter(failingInquiries, failingBurst), rate.NewLimiter(failingAlarms, failingAlarmBurst)},
+	}
 }
+
+// Allow counts an inquiry, or reports that there may be none now.
+func (l inquiryLimit) Allow() bool { return l.falseAlarms.Tokens() >= 1 && l.all.Allow() }
 
 // inquiries is guarded by its session's mu.
 type inquiries struct {
@@ -75,7 +87,14 @@ func (s *session) inquire(overdue []*waiter, now time.Duration) {
 		case left[to]:
 			recalls = true
 		case route != nil && !q.open[route.Range.Id] && s.mayInquire(now):
-			q.open[route.Range.Id] = r.tasks.Go(func(ctx context.Context) { s.conclude(route, to.store, r.askAfter(ctx, route, to.store)) })
+			limit := s.inquiryLimit(now)
+			q.open[route.Range.Id] = r.tasks.Go(func(ctx context.Context) {
+				moved := r.askAfter(ctx, route, to.store)
+				if !moved && s.seemsWellSince(now) {
+					limit.falseAlarms.Reserve()
+				}
+				s.conclude(route, to.store, moved)
+			})
 		}
 	}
 	if recalls {
@@ -84,15 +103,24 @@ func (s *session) inquire(overdue []*waiter, now time.Duration) {
 }
 
 func (s *session) mayInquire(now time.Duration) bool {
-	switch q, limits := &s.inquiries, s.link.router.inquiryLimits; {
-	case q.earned > 0 && now < q.lapses:
+	if q := &s.inquiries; q.earned > 0 && now < q.lapses {
 		q.earned--
 		return true
-	case s.isFailing(now):
-		return limits.failing.Allow()
-	default:
-		return limits.well.Allow()
 	}
+	return s.inquiryLimit(now).Allow()
+}
+
+// inquiryLimit needs s.mu.
+func (s *session) inquiryLimit(now time.Duration) inquiryLimit {
+	if s.isFailing(now) {
+		return s.link.router.inquiryLimits.failing
+	}
+	return s.link.router.inquiryLimits.well
+}
+
+// seemsWellSince reports whether the node has spoken since a time, and has disowned no range.
+func (s *session) seemsWellSince(began time.Duration) bool {
+	return time.Duration(s.heardAt.Load()) > began && time.Duration(s.link.disownsUntil.Load()) <= began
 }
 
 // conclude ends an inquiry about a store's lease.
