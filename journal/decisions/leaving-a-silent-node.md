@@ -14,10 +14,12 @@ still answered pings after 2 s, at four ranges a second. A coordinator waited fo
 
 The second is the old search for overdue requests, made quick. It has one timer for each stream, which also sends hedges.
 
-| The node | A small request is overdue after | Inquiries a second |
-|---|---|---|
-| Has left a ping unanswered, or has said that a range has no holder | 10 ms, or at once if that is known | 200, and 64 more for each lease that has left |
-| Speaks | 30 ms, or six times the median | 40, and 2 more for each |
+| The node | A small request is overdue after | Inquiries a second | False alarms a second |
+|---|---|---|---|
+| Has left a ping unanswered, or has said that a range has no holder | 10 ms, or at once if that is known | 200, and 64 more for each lease that has left | 2, after the first 16 |
+| Speaks | 30 ms, or six times the median | 40, and 2 more for each | 1, after the first 4 |
+
+An inquiry is a false alarm if the node speaks meanwhile, and keeps its lease.
 
 A node's router and its courier also go by the store's own verdict of silence. A holder asks about a part that has been in the way for 30 ms, and the anchor bars it if its coordinator has lost the lease.
 
@@ -48,6 +50,9 @@ It did 42,700 row operations a core-second. The p99 in the kill's second was 90 
 
 ## Wrong guesses
 
+- **Limits for each router bound the cost.** With the 200 handles of `test/overload` on starved cores, three times the load left no call prompt 5 s later, in most runs. Inquiries and the streams' timers took a fifth of the process's CPU,
+  and its calls [piled up on their context's mutex](client-backlog.md#holding-back-stays-for-dear-calls). The limit on false alarms was not enough alone. So a process that is behind also looks at each stream only
+  once in as many milliseconds as it has streams. In a burst's first 4 s that left 1,000 to 3,200 looks of over 30,000, and 14,000 to 25,000 calls reached their windows in place of 2,300 to 4,200.
 - **Any request whose lease has left can be sent again.** That is safe, but a node that has handed the lease off still coordinates its commits, and a relay follows the lease itself. The second copy got in the first one's way.
   In `TestHotKeysBacklogWaitsNoLongerThanTheFailover`, 6 of 36 failovers then took 3.6 to 4.6 s. With both left alone, none of 72 took over 2.7 s. A node tells of a handoff in its next batch, and one that has lost a lease unawares does not.
 - **Each moved lease shows a failing node.** On overloaded cores, ordinary handoffs then earned one process 2,000 inquiries a second.

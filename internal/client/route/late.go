@@ -2,6 +2,7 @@ package route
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,9 +18,15 @@ const (
 	usualStep = 16
 	// Looks are at least this far apart for each unanswered request, so that they take little of the time of a router that has many.
 	lookTime = time.Microsecond
+	// In a process that is behind, they are this far apart for each of its sessions. All its calls are then late, and hundreds of
+	// sessions' looks would take the turns in which it ends calls, or refuses them (A1).
+	behindLookTime = time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
+
+// sessions counts those of all the process's routers.
+var sessions atomic.Int64
 
 // usualTime follows the median of how long answers take.
 type usualTime struct {
@@ -74,6 +81,9 @@ func (s *session) watchForLate(w *waiter, now time.Duration) time.Duration {
 func (s *session) lookBy(due, now time.Duration) {
 	l := &s.lateness
 	due = max(due, now+time.Duration(s.sent.count())*lookTime, 1)
+	if s.link.router.node == nil && process.Behind() {
+		due = max(due, now+time.Duration(sessions.Load())*behindLookTime)
+	}
 	switch {
 	case due == never || l.due != 0 && l.due <= due:
 		return

@@ -233,6 +233,8 @@ func (l *link) connect(ctx context.Context, tries int) error {
 	s.checksRuns = first.ChecksRuns
 	s.hearRun(first.Run)
 	s.hearOfHedges(first.Hedges)
+	sessions.Add(1)
+	defer sessions.Add(-1)
 	l.session.Store(s)
 	l.router.lookups.newest.Store(l)
 	l.noteTried()
