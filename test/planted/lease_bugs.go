@@ -56,7 +56,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"R6", "a vote in doubt counts as any other",
-		[]edit{{"internal/ranges/lease/doubt.go", "n[Doubtful] == 0 ||", "true ||"}},
+		[]edit{{"internal/ranges/lease/doubt.go", "len(by[Silent]) == 0 ||", "true ||"}},
 		storeTests, "TestOldDiskBesideAnAbsenteeMakesNoMajority/cut_off$",
 	},
 	{

@@ -198,7 +198,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		TakeRoom:  inc.takeRoom,
 		Writable:  inc.writes.Writable,
 		LostUntil: inc.members.LostUntil, Past: past{inc.members}, Directory: router.Cached, Generation: router.CachedGeneration,
-		Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
+		Zones: inc.members.Zone, Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 // Tenure is one leader's term: who backs it, and what they say of the lease before it.
 type Tenure struct {
 	ID
+	// Zones weighs the reports that are in doubt.
+	Zones  Zones
 	peers  Peers
 	epochs map[wire.StoreID]uint64
 	// prior is the lease that must be reported on before this one can start, if any.
@@ -88,7 +90,7 @@ func (t *Tenure) decisiveUpTo(d *wire.Descriptor, ceiling hlc.Timestamp) bool {
 		r, answered := t.reports[store]
 		return answered && r.Ceiling <= ceiling
 	}
-	return within(t.Holder) && within(t.partner) || Decisive(d, func(store wire.StoreID) Weight {
+	return within(t.Holder) && within(t.partner) || Decisive(d, t.Zones, func(store wire.StoreID) Weight {
 		return WeightOf(t.peers(store), within(store), t.reports[store].Doubtful)
 	})
 }

@@ -129,3 +129,6 @@ func (t *Table) HeedStarts(news []*wire.Start) {
 
 // AnnouncedBy returns a time beyond which support lasts only if its giver was told of the peer's present incarnation.
 func (p *Peer) AnnouncedBy() time.Duration { return p.view.Load().metAt + usable - 1 }
+
+// SettledBy returns a time by which all support that the peer's earlier incarnations gave to any store has run out.
+func (p *Peer) SettledBy() time.Duration { return p.view.Load().metAt + Period }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
@@ -16,6 +17,8 @@ type ballot struct {
 	// under the same one: the other votes must all be later than the start at which its sender may have forgotten something.
 	epochs map[wire.StoreID]uint64
 	votes  []vote
+	// withdrawn is a term in which this replica has given its poll up for another's.
+	withdrawn uint64
 	// partner is the store whose vote in sealedTerm was decisive under a seal.
 	partner    wire.StoreID
 	sealedTerm uint64
@@ -40,6 +43,16 @@ func (r *Replica) fresh(store wire.StoreID) bool {
 	return epoch != 0 && epoch == r.peer(store).Supported()
 }
 
+// wide reports whether a range may have five voters. Its holder can then keep the lease without a candidate and one voter, and so
+// vouch for that voter after an old disk has forgotten the vote. So a vote counts only while its sender remembers it. In a handoff the holder has stopped.
+func wide(d *wire.Descriptor) bool { return len(d.Replicas) >= 5 }
+
+// remembers reports whether no later run of a store than the one that has voted can have been vouched for, or have voted.
+// Both wait until the support of the earlier one has run out.
+func (r *Replica) remembers(store wire.StoreID) bool {
+	return r.env.Liveness.InTouch(store) && r.fresh(store)
+}
+
 // ballotOutdated reports whether a store has come back since the last campaign, which may have failed only for want of it.
 func (r *Replica) ballotOutdated() bool {
 	return slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool {
@@ -56,7 +69,11 @@ func (r *Replica) electedBy(store wire.StoreID) bool {
 
 // countVote takes a vote, or the promise of one.
 func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
-	b, held := &r.ballot, m.Doubtful || !r.sure()
+	b, perishable := &r.ballot, wide(r.desc()) && m.Term != r.election.orderedTerm
+	if consensus.PromisesVote(m) && m.Term == b.withdrawn {
+		return
+	}
+	held := m.Doubtful || !r.sure() || perishable
 	if !held {
 		r.group.Step(m)
 	}
@@ -64,8 +81,10 @@ func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
 		return
 	}
 	b.votes = append(b.votes, vote{store, m, held})
-	alike := func(v vote) bool { return v.message.Type == m.Type && v.message.Term == m.Term }
-	decisive := lease.Decisive(r.desc(), func(store wire.StoreID) lease.Weight {
+	alike := func(v vote) bool {
+		return v.message.Type == m.Type && v.message.Term == m.Term && (!perishable || r.remembers(v.store))
+	}
+	decisive := lease.Decisive(r.desc(), r.env.Zones, func(store wire.StoreID) lease.Weight {
 		if store == r.env.Store {
 			return r.weigh(store, true, !r.Vouched())
 		}
@@ -75,10 +94,13 @@ func (r *Replica) countVote(store wire.StoreID, m *wire.RangeMessage) {
 	if !decisive && r.sealedWith(store, m) {
 		decisive, b.partner, b.sealedTerm = true, store, m.Term
 	}
-	r.trust.heldUp.Store(held && !decisive && r.hint.Holder == 0)
+	doubted := !r.Vouched() || slices.ContainsFunc(b.votes, func(v vote) bool { return v.message.Doubtful && alike(v) })
+	r.trust.heldUp.Store(doubted && !decisive && r.hint.Holder == 0)
 	for i, v := range b.votes {
 		if decisive && v.held && alike(v) {
-			electedInDoubt.Hit()
+			if doubted {
+				electedInDoubt.Hit()
+			}
 			b.votes[i].held = false
 			r.group.Step(v.message)
 		}
@@ -115,7 +137,7 @@ func (r *Replica) couldWin() bool {
 	if by := r.sealing.endorsedBy; by != 0 && r.inTouch(by) {
 		return true
 	}
-	return lease.Decisive(d, func(store wire.StoreID) lease.Weight {
+	return lease.Decisive(d, r.env.Zones, func(store wire.StoreID) lease.Weight {
 		return r.weigh(store, r.inTouch(store), doubtful && store == r.env.Store)
 	})
 }

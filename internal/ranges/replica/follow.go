@@ -123,6 +123,10 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		}
 		return false
 	}
+	// Of five voters, one that gives way could still get the promises of two others, and split the vote.
+	if consensus.IsPoll(m) && wide(r.desc()) && (m.PriorHolder != 0 || !r.precedes(m)) {
+		r.ballot.withdrawn = m.Term
+	}
 	return !consensus.AsksForVote(m) || r.mayVote()
 }
 

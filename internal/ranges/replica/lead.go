@@ -122,7 +122,7 @@ func (r *Replica) elected(term uint64) {
 	id, now := lease.ID{Holder: r.env.Store, Term: term}, r.env.Mono()
 	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
 	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
-	r.trust.term = term
+	r.trust.term, r.lead.Zones = term, r.env.Zones
 	r.lead.hurried = r.Urgent()
 	r.allowHedges()
 	r.requirePermits()

@@ -150,12 +150,11 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 		return false
 	}
 	now := r.env.Mono()
-	term, index := r.logEnd()
-	switch longer := cmp.Or(cmp.Compare(term, poll.LogTerm), cmp.Compare(index, poll.Index)); {
-	case longer > 0 || poll.Term <= r.group.Status().Term:
+	switch {
+	case r.compareLog(poll) > 0 || poll.Term <= r.group.Status().Term:
 		r.oust(against.Holder, lease.Unfit)
 		return false
-	case longer == 0 && o.term == poll.Term && now < o.next && (r.id.Serial < poll.From) == (r.id.Range%2 == 0):
+	case o.term == poll.Term && now < o.next && r.precedes(poll):
 		return false // The two polls have crossed, and the other replica gives way.
 	case bound && !r.revoke():
 		return false
@@ -164,6 +163,18 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 	r.unusual = true
 	r.election.due = now + electionTime
 	return true
+}
+
+// compareLog is positive if this replica's log is longer than a candidate's.
+func (r *Replica) compareLog(poll *wire.RangeMessage) int {
+	term, index := r.logEnd()
+	return cmp.Or(cmp.Compare(term, poll.LogTerm), cmp.Compare(index, poll.Index))
+}
+
+// precedes reports whether this replica's poll should win against one that it has crossed: by its log, or else by a fixed order.
+func (r *Replica) precedes(poll *wire.RangeMessage) bool {
+	longer := r.compareLog(poll)
+	return longer > 0 || longer == 0 && (r.id.Serial < poll.From) == (r.id.Range%2 == 0)
 }
 
 // checkCandidate is for a replica that backs nobody. Where one store stalls, the candidate against it may do so too.

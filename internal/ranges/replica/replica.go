@@ -38,6 +38,7 @@ type Env struct {
 	Seals    *seal.Book
 	Permits  *permit.Book
 	Host     Host
+	Zones    lease.Zones
 	// LonelyAudits limits how often replicas without a leader ask about themselves. When a cluster is in
 	// trouble that is all of them, and the questions would keep it there.
 	LonelyAudits *rate.Limiter

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
 )
@@ -9,6 +10,19 @@ import (
 // stopped returns what the stop that named the store's voucher said of this replica, or nil (R6).
 func (r *Replica) stopped() *wire.StoppedReplica {
 	return cmp.Or(r.env.Liveness.Stopped(r.id.Range), r.trust.parent)
+}
+
+// resumes reports whether no run since that stop can have taken part in the range. Of five voters, two may share a zone, and the one
+// may have been put back with the other. So its check shows nothing.
+func (r *Replica) resumes() bool {
+	stopped := r.stopped()
+	if len(stopped.GetPeers()) > 2 && r.env.Liveness.Resumed() {
+		apart := slices.DeleteFunc(slices.Clone(stopped.Peers), func(peer wire.StoreID) bool { return r.env.Zones.Together(r.env.Store, peer) })
+		if len(apart) > 0 {
+			stopped = &wire.StoppedReplica{Peers: apart}
+		}
+	}
+	return r.env.Liveness.Resumes(stopped)
 }
 
 func (r *Replica) awaitsVoucher() bool {

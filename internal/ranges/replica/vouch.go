@@ -77,7 +77,7 @@ func (r *Replica) sure() bool {
 	if r.Vouched() {
 		return true
 	}
-	if r.trust.inherited && r.env.Liveness.Resumes(r.stopped()) {
+	if r.trust.inherited && r.resumes() {
 		r.vouch(0)
 	}
 	return r.Vouched()
@@ -102,7 +102,8 @@ func (r *Replica) vouchIn(claim *wire.RangeMessage, to *wire.Replica, now time.D
 	if slices.ContainsFunc(r.desc().Replicas, func(other *wire.Replica) bool { return other.Store != to.Store && r.yetToHear(other.Store, announced) }) {
 		return claim
 	}
-	if r.Holder() != nil && r.quorum().Vouches(now, announced) {
+	outlived := !wide(r.desc()) || now >= r.env.Liveness.Peer(to.Store).SettledBy() // or a candidate may still count a forgotten vote
+	if r.Holder() != nil && outlived && r.quorum().Vouches(now, announced) {
 		claim.Epoch = epoch
 		claim.Index, claim.Commit = r.group.Reach(to.Serial)
 		claim.Premature = r.lead.hedged && r.group.Status().Commit < r.lead.follower(to.Serial).owed.note(epoch, claim.Index)

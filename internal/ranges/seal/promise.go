@@ -105,24 +105,24 @@ func (b *Book) farewellOf(store wire.StoreID) *wire.Farewell {
 }
 
 // keepsOut reports whether a store has made a promise to two that vote beside it in a range, and have not given leave together.
-// Either half of a joint configuration may be the three of a seal.
+// Either half of a joint configuration may be the three of a seal. More voters make none, and so need no leave.
 func (b *Book) keepsOut(store wire.StoreID, d *wire.Descriptor) bool {
 	p := b.live.Peer(store).Promise()
 	if p == nil {
 		return false
 	}
 	for _, half := range []wire.Replica_Role{wire.Replica_INCOMING, wire.Replica_OUTGOING} {
-		votes, promised := false, make([]wire.StoreID, 0, 4)
+		votes, voters, promised := false, 0, make([]wire.StoreID, 0, 4)
 		for _, r := range d.Replicas {
 			if r.Role != wire.Replica_VOTER && r.Role != half {
 				continue
 			}
-			votes = votes || r.Store == store
+			votes, voters = votes || r.Store == store, voters+1
 			if slices.Contains(p.Promised, r.Store) {
 				promised = append(promised, r.Store)
 			}
 		}
-		if votes && len(promised) >= 2 && !gaveLeave(p, promised...) {
+		if votes && voters == 3 && len(promised) >= 2 && !gaveLeave(p, promised...) {
 			return true
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/ranges/holder"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 	"github.com/tallowmere/waybill/internal/ranges/seal"
@@ -54,6 +55,8 @@ type Config struct {
 	Cluster  Cluster
 	// Neighbours is what the store needs of the cluster for its seals.
 	Neighbours seal.Neighbours
+	// Zones tells which stores may be put back together.
+	Zones lease.Zones
 	// Reactor runs the loops. The default is one of the store's own.
 	Reactor *reactor.Reactor
 	// DiskFull reports whether a store, this one or another, has no room for more rows.
@@ -156,7 +159,7 @@ func Open(cfg Config) (*Store, error) {
 	s.env.Odd = s.env.OddKeys.Overlaps
 	s.env.Seals = seal.NewBook(cfg.ID, cfg.Liveness, cfg.Neighbours, s)
 	s.openPermits()
-	s.env.Shuns = s.env.Seals.Shuns
+	s.env.Shuns, s.env.Zones = s.env.Seals.Shuns, cfg.Zones
 	s.env.Leftover, s.env.LeftoverAudits = s.leftover, rate.NewLimiter(200, 512)
 	s.crew.init(s)
 	for range min(max(cores.Available()/4, 1), maxLoops) {

@@ -190,7 +190,7 @@ func (v *voter) count(from *voter, paper ballotPaper) {
 	own := v.paper(from)
 	v.votes[from], v.votes[v] = paper, own
 	switch {
-	case lease.Decisive(v.desc, v.weigh):
+	case lease.Decisive(v.desc, nil, v.weigh):
 	case own.endorses == paper.incarnation || paper.endorses == own.incarnation:
 		v.note("elected under a seal", v.id, v.term)
 	default:

@@ -128,7 +128,7 @@ func (r *changeRules) elect(c *change, id wire.StoreID, set int) bool {
 		}
 		term, endorsed = max(term, c.nodes[voter].term+1), endorsed || r.endorses(c, voter)
 	}
-	if term > lastTerm || !lease.Decisive(d, func(voter wire.StoreID) lease.Weight {
+	if term > lastTerm || !lease.Decisive(d, nil, func(voter wire.StoreID) lease.Weight {
 		return lease.WeightOf(&support{}, votes(voter), c.nodes[voter].doubtful && !endorsed)
 	}) {
 		return false

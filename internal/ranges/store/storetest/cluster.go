@@ -46,6 +46,7 @@ type Cluster struct {
 	severed sync.Map
 	// muted has the pairs of a sender and a receiver whose messages are lost.
 	muted     sync.Map
+	zones     sync.Map
 	onSync    atomic.Pointer[func()]
 	delay     atomic.Int64
 	published atomic.Pointer[wire.Route]
@@ -147,7 +148,7 @@ func (c *Cluster) tryStart(n *node, bootstrap bool) error {
 	require.NoError(c.T, err)
 	p.store, err = store.Open(store.Config{
 		ID: n.id, Engine: p.engine, Log: p.log, Clock: clock, Liveness: p.live, Network: net, Cluster: net, Logger: quiet,
-		OutcomeTime: OutcomeTime, Directory: c.lookUp, Neighbours: net,
+		OutcomeTime: OutcomeTime, Directory: c.lookUp, Neighbours: net, Zones: c.zoneOf,
 	})
 	if err != nil {
 		p.live.Close()
