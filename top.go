@@ -40,6 +40,8 @@ type ContendedKey struct {
 type BusyCaller struct {
 	Name         string
 	RequestsPerS float64
+	// Waiting is how many of its calls wait at nodes for its rate or share, on average. See [DB.SetCaller].
+	Waiting float64
 }
 
 // BusyRange is a range, and the node that serves it.
@@ -64,7 +66,7 @@ func (db *DB) Top(ctx context.Context, limit int) (top Top, _ error) {
 		top.Contended = append(top.Contended, ContendedKey{k.Key, k.Waiting, k.ConflictsPerS})
 	}
 	for _, c := range resp.GetCallers() {
-		top.Callers = append(top.Callers, BusyCaller{c.Name, c.RequestsPerS})
+		top.Callers = append(top.Callers, BusyCaller{c.Name, c.RequestsPerS, c.Waiting})
 	}
 	for _, r := range resp.GetRanges() {
 		top.Ranges = append(top.Ranges, BusyRange{r.Id, Between(r.From, r.To), int(r.Leaseholder), r.RequestsPerS})
@@ -86,7 +88,7 @@ func (t Top) MarshalJSON() ([]byte, error) {
 		contended = append(contended, apijson.Object{}.Bytes("key", k.Key).With("waiting", round(k.Waiting)).With("conflicts_per_s", round(k.ConflictsPerS)))
 	}
 	for _, c := range t.Callers {
-		callers = append(callers, apijson.Object{}.With("name", c.Name).With("requests_per_s", round(c.RequestsPerS)))
+		callers = append(callers, apijson.Object{}.With("name", c.Name).With("requests_per_s", round(c.RequestsPerS)).With("waiting", round(c.Waiting)))
 	}
 	for _, r := range t.Ranges {
 		bounds := apijson.Object{}.With("id", r.ID).Bytes("from", r.Span.From).Bytes("to", r.Span.To)

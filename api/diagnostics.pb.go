@@ -423,8 +423,10 @@ func (x *TopResponse_Key) GetCaller() string {
 type TopResponse_Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name in its certificate or, without TLS, its host.
-	Name          string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RequestsPerS  float64 `protobuf:"fixed64,2,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	Name         string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestsPerS float64 `protobuf:"fixed64,2,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	// How many of its calls wait at nodes for its rate or share, on average.
+	Waiting       float64 `protobuf:"fixed64,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *TopResponse_Caller) GetName() string {
 func (x *TopResponse_Caller) GetRequestsPerS() float64 {
 	if x != nil {
 		return x.RequestsPerS
+	}
+	return 0
+}
+
+func (x *TopResponse_Caller) GetWaiting() float64 {
+	if x != nil {
+		return x.Waiting
 	}
 	return 0
 }
@@ -626,7 +635,7 @@ const file_api_diagnostics_proto_rawDesc = "" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\"\"\n" +
 	"\n" +
 	"TopRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"\xa6\x05\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\"\xc0\x05\n" +
 	"\vTopResponse\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.waybill.v1.TopResponse.KeyR\x04keys\x128\n" +
 	"\acallers\x18\x02 \x03(\v2\x1e.waybill.v1.TopResponse.CallerR\acallers\x12?\n" +
@@ -638,10 +647,11 @@ const file_api_diagnostics_proto_rawDesc = "" +
 	"\vreads_per_s\x18\x02 \x01(\x01R\treadsPerS\x12 \n" +
 	"\fwrites_per_s\x18\x03 \x01(\x01R\n" +
 	"writesPerS\x12\x16\n" +
-	"\x06caller\x18\x04 \x01(\tR\x06caller\x1aB\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\x1a\\\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
-	"\x0erequests_per_s\x18\x02 \x01(\x01R\frequestsPerS\x1a_\n" +
+	"\x0erequests_per_s\x18\x02 \x01(\x01R\frequestsPerS\x12\x18\n" +
+	"\awaiting\x18\x03 \x01(\x01R\awaiting\x1a_\n" +
 	"\tContended\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x01R\awaiting\x12&\n" +

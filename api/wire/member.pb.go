@@ -236,8 +236,10 @@ type Policy struct {
 	Revocations    []*api.Revocation `protobuf:"bytes,20,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	Standby        *StandbyPolicy    `protobuf:"bytes,30,opt,name=standby,proto3" json:"standby,omitempty"`
 	// When the history setting was last changed, or zero if that is not known.
-	HistorySet    uint64 `protobuf:"fixed64,50,opt,name=history_set,json=historySet,proto3" json:"history_set,omitempty"`
-	Stop          *Stop  `protobuf:"bytes,40,opt,name=stop,proto3" json:"stop,omitempty"`
+	HistorySet uint64 `protobuf:"fixed64,50,opt,name=history_set,json=historySet,proto3" json:"history_set,omitempty"`
+	Stop       *Stop  `protobuf:"bytes,40,opt,name=stop,proto3" json:"stop,omitempty"`
+	// In order of name.
+	Callers       []*api.CallerRule `protobuf:"bytes,71,rep,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *Policy) GetHistorySet() uint64 {
 func (x *Policy) GetStop() *Stop {
 	if x != nil {
 		return x.Stop
+	}
+	return nil
+}
+
+func (x *Policy) GetCallers() []*api.CallerRule {
+	if x != nil {
+		return x.Callers
 	}
 	return nil
 }
@@ -1546,12 +1555,12 @@ var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x16api/certificates.proto\x1a\x17api/wire/liveness.proto\x1a\x16api/wire/standby.proto\"$\n" +
+	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x10api/caller.proto\x1a\x16api/certificates.proto\x1a\x17api/wire/liveness.proto\x1a\x16api/wire/standby.proto\"$\n" +
 	"\fGaugeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xcb\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xfd\x03\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
@@ -1562,7 +1571,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\astandby\x18\x1e \x01(\v2\x1b.waybill.wire.StandbyPolicyR\astandby\x12\x1f\n" +
 	"\vhistory_set\x182 \x01(\x06R\n" +
 	"historySet\x12&\n" +
-	"\x04stop\x18( \x01(\v2\x12.waybill.wire.StopR\x04stop\x1a;\n" +
+	"\x04stop\x18( \x01(\v2\x12.waybill.wire.StopR\x04stop\x120\n" +
+	"\acallers\x18G \x03(\v2\x16.waybill.v1.CallerRuleR\acallers\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
@@ -1731,7 +1741,8 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*api.Revocation)(nil),   // 18: waybill.v1.Revocation
 	(*StandbyPolicy)(nil),    // 19: waybill.wire.StandbyPolicy
 	(*Stop)(nil),             // 20: waybill.wire.Stop
-	(*LogPosition)(nil),      // 21: waybill.wire.LogPosition
+	(*api.CallerRule)(nil),   // 21: waybill.v1.CallerRule
+	(*LogPosition)(nil),      // 22: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
 	17, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
@@ -1739,32 +1750,33 @@ var file_api_wire_member_proto_depIdxs = []int32{
 	18, // 2: waybill.wire.Policy.revocations:type_name -> waybill.v1.Revocation
 	19, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
 	20, // 4: waybill.wire.Policy.stop:type_name -> waybill.wire.Stop
-	0,  // 5: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
-	1,  // 6: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	21, // 7: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
-	6,  // 8: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	4,  // 9: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	9,  // 10: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
-	9,  // 11: waybill.wire.Gossip.stops:type_name -> waybill.wire.ClockJump
-	8,  // 12: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
-	10, // 13: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
-	10, // 14: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
-	7,  // 15: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 16: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	7,  // 17: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
-	11, // 18: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	13, // 19: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 20: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 21: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	7,  // 22: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
-	12, // 23: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	14, // 24: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 25: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 5: waybill.wire.Policy.callers:type_name -> waybill.v1.CallerRule
+	0,  // 6: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
+	1,  // 7: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
+	22, // 8: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	6,  // 9: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
+	4,  // 10: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	9,  // 11: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
+	9,  // 12: waybill.wire.Gossip.stops:type_name -> waybill.wire.ClockJump
+	8,  // 13: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
+	10, // 14: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
+	10, // 15: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
+	7,  // 16: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 17: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	7,  // 18: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
+	11, // 19: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	13, // 20: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 21: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 22: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	7,  // 23: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
+	12, // 24: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	14, // 25: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 26: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	22, // [22:27] is the sub-list for method output_type
+	17, // [17:22] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }

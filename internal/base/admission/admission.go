@@ -32,6 +32,7 @@ const fewRows = 32
 
 // Controller is a node's one budget. It is safe for concurrent use.
 type Controller struct {
+	Callers Callers
 	garbage garbage
 	grantor
 	limit Cost
@@ -44,7 +45,7 @@ type Controller struct {
 // NewController returns a controller of a budget. Zeros in it mean the defaults.
 func NewController(limit Cost) *Controller {
 	c := &Controller{limit: Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes), cmp.Or(limit.Rows, DefaultLimit.Rows)}}
-	c.garbage.behind = collectorBehind
+	c.garbage.behind, c.Callers.loaded = collectorBehind, c.Loaded
 	c.budget.limit, c.setLoad = c.limit, c.noteLoad
 	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), cores.Available())), c.limit.Calls/2))
 	c.credit.Store(uint32(c.regulator.credit()))

@@ -28,6 +28,7 @@ type Account struct {
 
 	// The book's lock guards the rest. place is nil once the account is closed.
 	place *list.Element
+	name  string
 	held  [kinds]int64
 	// unsent has the holds whose answers wait for the caller, the oldest first.
 	unsent list.List
@@ -68,12 +69,13 @@ func (a *Account) Raise(to Standing) bool {
 	if a.place == nil || from >= to {
 		return true
 	}
-	if !b.placeFor(to, places) {
+	if !b.placeFor(to, a.name, places) {
 		return false
 	}
 	a.leave()
 	a.standing.Store(uint32(to))
 	a.place = b.accounts[to].PushBack(a)
+	a.countName(1)
 	for kind := range kinds {
 		a.room(kind).add(a.held[kind])
 	}
@@ -87,6 +89,7 @@ func (a *Account) Raise(to Standing) bool {
 // leave takes the account out of its standing's places and rooms.
 func (a *Account) leave() {
 	a.book.accounts[a.is()].Remove(a.place)
+	a.countName(-1)
 	a.place = nil
 	a.leaveQueue()
 	for kind := range kinds {

@@ -82,13 +82,15 @@ type Book struct {
 	// sorted has when each of those was last put in order of idleness.
 	sorted [Standings]time.Duration
 	rooms  [Standings][kinds]room
+	// clients counts the clients' places by name.
+	clients map[string]int
 }
 
 // NewBook returns an empty book. log may be nil.
 func NewBook(limits Limits, log *slog.Logger) *Book {
 	bytes := cmp.Or(limits.Bytes, admission.DefaultLimit.Bytes)
 	b := &Book{
-		places: limits.Places, arrivals: max(int(bytes/bytesPerArrival), MaxStrangers), began: time.Now(),
+		places: limits.Places, arrivals: max(int(bytes/bytesPerArrival), MaxStrangers), began: time.Now(), clients: map[string]int{},
 		log: cmp.Or(log, slog.New(slog.DiscardHandler)), complain: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	if b.places == nil {

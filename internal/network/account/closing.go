@@ -117,7 +117,7 @@ func (b *Book) placeForArrival(places int) *Account {
 }
 
 // placeFor makes a place for one more of a standing, if it can.
-func (b *Book) placeFor(to Standing, places int) bool {
+func (b *Book) placeFor(to Standing, name string, places int) bool {
 	from := Client
 	switch {
 	case to == Stranger && b.count(Stranger) >= MaxStrangers:
@@ -127,7 +127,10 @@ func (b *Book) placeFor(to Standing, places int) bool {
 	}
 	a, idle := b.idlest(from)
 	if to == Client && idle < patience {
-		return false
+		if a = b.greediestBeside(name); a != nil {
+			b.oust(a, "its certificate's name has the most places, and another needs one; use fewer connections")
+		}
+		return a != nil
 	}
 	if a != nil {
 		b.oust(a, whyPlace)

@@ -152,6 +152,7 @@ func (c sorter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 		return nil, nil, err
 	}
 	ctx := peer.NewContext(s.ctx, &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: raw.LocalAddr(), AuthInfo: info})
+	own.SetName(auth.CallerOf(ctx).Name)
 	own.Raise(StandingOf(auth.RoleOf(ctx)))
 	rest, isStream := bytes.CutPrefix(preface, []byte(streamMagic))
 	if !isStream {

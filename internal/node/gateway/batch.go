@@ -146,18 +146,24 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 		if err == nil || call.Step.GetAbandon() {
 			err = b.permit(call)
 		}
+		var wait time.Duration
+		if err == nil {
+			wait, err = b.turnOf(call)
+		}
 		switch {
 		case err != nil:
 			if id := call.Step.GetTransaction(); id != 0 { // Any error ends it.
 				b.step(&api.Call{Id: call.Id, Step: &api.Step{Transaction: id, Abandon: true}}, m)
 			}
 			b.refuse(call, err)
+		case call.Step != nil && call.Step.Transaction == 0:
+			b.begin(call, m, wait)
 		case call.Step != nil:
 			b.step(call, m)
-		case b.local.Peek != nil && peekable(call.Get):
+		case wait == 0 && b.local.Peek != nil && peekable(call.Get):
 			plain = append(plain, call)
 		default:
-			b.start(call, m)
+			b.start(call, m, wait)
 		}
 	}
 	b.lastID.Store(lastID)
@@ -175,7 +181,7 @@ func (b *batchStream) permit(call *api.Call) error {
 			return auth.Report(b.ctx, err)
 		}
 	}
-	return b.inspect(b.ctx, b.caller, call)
+	return b.checkRemit(b.ctx, b.caller, call)
 }
 
 func given(fields ...bool) (n int) {
@@ -187,8 +193,8 @@ func given(fields ...bool) (n int) {
 	return n
 }
 
-// start runs a call that is no step of a transaction.
-func (b *batchStream) start(call *api.Call, m *message) {
+// start runs a call that is no step of a transaction, after a wait for its turn.
+func (b *batchStream) start(call *api.Call, m *message, wait time.Duration) {
 	open := account.Of(b.ctx).Hold(account.Call)
 	if fits := open.Try(account.CallBytes); !fits {
 		b.refuse(call, errNoAccount)
@@ -199,6 +205,7 @@ func (b *batchStream) start(call *api.Call, m *message) {
 		defer open.Release()
 		ctx, cancel := context.WithTimeout(b.ctx, timeoutOf(call))
 		defer cancel()
+		sitOut(ctx, wait) // If ctx has ended, the call fails with that.
 		h := holding{service: b.service}
 		answer, err := h.call(ctx, call)
 		m.done()
@@ -223,6 +230,7 @@ func (b *batchStream) answer(call *api.Call, h *holding, answer *api.Answer, err
 		return
 	}
 	answer.Id = call.Id
+	b.chargePage(call, answer)
 	if call.Hint {
 		answer.Hint = b.hint(firstKey(call))
 	}

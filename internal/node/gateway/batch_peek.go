@@ -58,7 +58,7 @@ func (b *batchStream) peek(calls []*api.Call, found *rpc.Frame) (rest []*api.Cal
 		}
 		for _, call := range some {
 			if call != nil {
-				b.start(call, &message{}) // Its key is covered by what it takes of the account.
+				b.start(call, &message{}, 0) // Its key is covered by what it takes of the account.
 			}
 		}
 		calls = calls[len(some):]

@@ -61,10 +61,6 @@ type step struct {
 
 // step hands a call to its transaction.
 func (b *batchStream) step(call *api.Call, m *message) {
-	if call.Step.Transaction == 0 {
-		b.begin(call, m)
-		return
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch t := b.open[call.Step.Transaction]; {
@@ -88,7 +84,8 @@ func (t *transaction) take(call *api.Call, m *message) {
 	t.steps <- step{call, m}
 }
 
-func (b *batchStream) begin(call *api.Call, m *message) {
+// begin opens a transaction, whose first step runs after a wait for its turn.
+func (b *batchStream) begin(call *api.Call, m *message, wait time.Duration) {
 	t := &transaction{batchStream: b, id: call.Id, steps: make(chan step, 1), held: account.Of(b.ctx).Hold(account.Call)}
 	switch {
 	case call.Step.Abandon:
@@ -106,11 +103,16 @@ func (b *batchStream) begin(call *api.Call, m *message) {
 	b.mu.Lock()
 	b.open[t.id] = t
 	b.mu.Unlock()
-	if call.Step.ReadOnly {
-		b.workers.run(func() { t.end(b.db.View(t.ctx, t.run)) })
-	} else {
-		b.workers.run(func() { t.end(b.db.Update(t.ctx, t.run)) })
-	}
+	b.workers.run(func() {
+		switch {
+		case !sitOut(t.ctx, wait):
+			t.end(0, api.AsError(t.ctx.Err()))
+		case call.Step.ReadOnly:
+			t.end(b.db.View(t.ctx, t.run))
+		default:
+			t.end(b.db.Update(t.ctx, t.run))
+		}
+	})
 }
 
 // end answers the last step, if there is one to answer.

@@ -13,8 +13,16 @@ import (
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
-// inspect sees every request once it is decoded. It refuses one that names keys outside its caller's remit (W2).
+// inspect sees every request that comes alone, once it is decoded, and returns when that may start.
 func (s *service) inspect(ctx context.Context, caller auth.Caller, req proto.Message) error {
+	if err := s.checkRemit(ctx, caller, req); err != nil {
+		return err
+	}
+	return s.awaitTurn(ctx, req)
+}
+
+// checkRemit sees every request. It refuses one that names keys outside its caller's remit (W2).
+func (s *service) checkRemit(ctx context.Context, caller auth.Caller, req proto.Message) error {
 	s.sample(ctx, req)
 	if caller.Remit == nil {
 		return nil

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +16,8 @@ type Sampler interface {
 	// Pick chooses at most one of n requests, and says how many it stands for.
 	Pick(n int) (index, weight int)
 	CountCall(caller string, weight int, reads, writes [][]byte)
+	// CountHeld is told of each call that waits for its caller's rate or share.
+	CountHeld(caller string, wait time.Duration)
 }
 
 // sampledKeys bounds the keys that are counted of one request.

@@ -64,7 +64,7 @@ func (s *service) scan(ctx context.Context, req *api.ScanRequest, send func(*api
 		return err
 	}
 	sc := &scan{
-		service: s, pin: route.NewPin(id), rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: send, pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
+		service: s, pin: route.NewPin(id), rest: keys.UserSpan(req.Span.GetFrom(), req.Span.GetTo()), send: s.atRate(ctx, req, send), pulse: newPulse(), room: account.Of(ctx).Hold(account.Answer),
 		options: kv.ScanOptions{At: req.AsOf, Limit: int(req.Limit), Reverse: req.Reverse, OfPresent: req.AsOf == 0 || req.OfPresent},
 	}
 	sc.options.Begun, sc.options.Long = goesOn(req), goesOnAtLength(req)

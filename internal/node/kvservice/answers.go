@@ -16,6 +16,7 @@ const drainPoll = 10 * time.Millisecond
 // read again through resend once it has. Its router hears nothing of this, and the stream's other requests go on.
 func (st *stream) answer(req *wire.Request, held share, resend submitter, resp *wire.Response) {
 	resp.Id = req.Id
+	st.chargeScan(req, resp)
 	st.veil(resp)
 	if added := st.out.add(resp, isRead(req), held); added {
 		return

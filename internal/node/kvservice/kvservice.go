@@ -105,6 +105,8 @@ type Meter interface {
 	// Pick chooses at most one of a client's n requests for CountCall, and says how many it stands for.
 	Pick(n int) (index, weight int)
 	CountCall(caller string, weight int, reads, writes [][]byte)
+	// CountHeld is told of each call that waits for its caller's rate or share.
+	CountHeld(caller string, wait time.Duration)
 }
 
 // Server serves requests from streams and from the node's own router.

@@ -36,8 +36,9 @@ type stream struct {
 	conn       *rpc.Stream
 	fromClient bool
 	caller     auth.Caller
-	author     []byte    // the caller's name
-	label      string    // that, or its host
+	author     []byte // the caller's name
+	label      string // that, or its host
+	sender     admission.Sender
 	resubmit   submitter // the server's Submit, which would otherwise be allocated for each request
 	out        outbox
 	pinged     atomic.Bool
@@ -83,7 +84,7 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Answers, st.flush))
 	st.blocked, st.rereading, st.resubmit = make(chan struct{}, 1), make(chan struct{}, 1), s.Submit
 	conn.OnProgress(st.noteProgress)
-	st.granted = min(s.admission.Credit(), firstCredit)
+	st.granted = min(st.credit(), firstCredit)
 	_, st.moveSeq = s.store.MovesSince(0)
 	first := &wire.ResponseBatch{
 		Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted), GivenUp: s.node.CountGivenUp(),
@@ -174,6 +175,7 @@ func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
 	if !st.conn.OpenerSpeaks(protocol.V6) {
 		markBareStarts(slices.Concat(in.Requests, in.Forwarded))
 	}
+	st.takeTurns(in)
 	if in.Relay {
 		in.Gets = slices.DeleteFunc(in.Gets, st.passedOn)
 	}
@@ -360,9 +362,9 @@ func (st *stream) write(send func(*rpc.Frame) (whole bool, err error)) {
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
 		news.Moves, news.Run = st.veiledMoves(news.Moves), st.newRun()
 		news.Hedges = s.node.Hedges()
-		if news.Credit = 0; st.granted != s.admission.Credit() {
-			st.granted = s.admission.Credit()
-			news.Credit = uint32(st.granted)
+		news.Credit = 0
+		if credit := st.credit(); credit != st.granted {
+			st.granted, news.Credit = credit, uint32(credit)
 		}
 		f.Append(news, news.SizeVT())
 		switch whole, err := send(f); {

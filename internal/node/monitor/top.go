@@ -84,6 +84,14 @@ func (m *Meter) CountCall(caller string, weight int, reads, writes [][]byte) {
 	}
 }
 
+// CountHeld counts a call's wait for its caller's rate or share.
+func (m *Meter) CountHeld(caller string, wait time.Duration) {
+	b := &m.busiest
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.add(use{caller: caller}, amounts{waited: wait.Seconds()})
+}
+
 // countWait notes what a holder's answer says of contention.
 func (b *busiest) countWait(req *wire.Request, resp *wire.Response, weight float64) {
 	var a amounts
@@ -144,7 +152,7 @@ func (s *Service) Busiest(context.Context, *api.TopRequest) (*api.TopResponse, e
 	for u, a := range sums {
 		switch {
 		case u.key == "":
-			top.Callers = append(top.Callers, &api.TopResponse_Caller{Name: u.caller, RequestsPerS: a.reads / seconds})
+			top.Callers = append(top.Callers, &api.TopResponse_Caller{Name: u.caller, RequestsPerS: a.reads / seconds, Waiting: a.waited / seconds})
 		case a.reads+a.writes > 0:
 			top.Keys = append(top.Keys, &api.TopResponse_Key{Key: keys.Bare([]byte(u.key)), Caller: u.caller, ReadsPerS: a.reads / seconds, WritesPerS: a.writes / seconds})
 		case a.waited/seconds >= leastWaiting || a.conflicts > 0:
@@ -190,7 +198,7 @@ func addTops(answers []*api.TopResponse) *api.TopResponse {
 		}
 		for _, c := range answer.Callers {
 			sum := entryOf(callers, c.Name)
-			sum.Name, sum.RequestsPerS = c.Name, sum.RequestsPerS+c.RequestsPerS
+			sum.Name, sum.RequestsPerS, sum.Waiting = c.Name, sum.RequestsPerS+c.RequestsPerS, sum.Waiting+c.Waiting
 		}
 		for _, c := range answer.Contended {
 			sum := entryOf(contended, string(c.Key))

@@ -107,6 +107,7 @@ func (c secureConn) ConnectionState() tls.ConnectionState {
 	}
 	state := c.secure.ConnectionState()
 	if err == nil {
+		c.account.SetName(auth.CallerOn(&state).Name)
 		c.account.Raise(rpc.StandingOf(auth.RoleOn(&state)))
 	}
 	return state

@@ -81,6 +81,10 @@ var rules = map[string]rule{
 	api.Certificates_ListRevocations_FullMethodName:   watching,
 	api.Certificates_RevokeCertificate_FullMethodName: ordering,
 
+	api.Callers_ListCallers_FullMethodName:  watching,
+	api.Callers_SetCaller_FullMethodName:    ordering,
+	api.Callers_RemoveCaller_FullMethodName: ordering,
+
 	api.Diagnostics_ListEvents_FullMethodName: watching,
 	api.Diagnostics_Top_FullMethodName:        watching,
 	api.Diagnostics_ReportNode_FullMethodName: inspecting,

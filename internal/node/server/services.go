@@ -103,6 +103,7 @@ func (inc *incarnation) startServices(n *Node) {
 	})
 	api.RegisterAdminServer(inc.server, inc.admin)
 	api.RegisterCertificatesServer(inc.server, admin.Certificates{Admin: inc.admin})
+	inc.serveCallers()
 	inc.background(inc.awaitCatchUp)
 
 	protocol.Scatter, protocol.Room = inc.admin.Scatter, inc.admin.CheckRoom

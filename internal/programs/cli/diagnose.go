@@ -92,9 +92,9 @@ func showTop(top waybill.Top) string {
 	for _, k := range top.Contended {
 		fmt.Fprintf(columns, "%s\t%.2f\t%.1f\n", showBytes(k.Key), k.Waiting, k.ConflictsPerS)
 	}
-	fmt.Fprintln(columns, "\nCALLER\tREQUESTS/S")
+	fmt.Fprintln(columns, "\nCALLER\tREQUESTS/S\tWAITING")
 	for _, c := range top.Callers {
-		fmt.Fprintf(columns, "%s\t%.1f\n", showBytes([]byte(c.Name)), c.RequestsPerS)
+		fmt.Fprintf(columns, "%s\t%.1f\t%.2f\n", showBytes([]byte(c.Name)), c.RequestsPerS, c.Waiting)
 	}
 	fmt.Fprintln(columns, "\nRANGE\tREQUESTS/S\tLEASEHOLDER\tFROM\tTO")
 	for _, r := range top.Ranges {

@@ -15,7 +15,7 @@ import (
 var readers = []string{
 	"get", "scan", "count", "history", "changes", "fingerprint", "now", "version", "txn status",
 	"status", "node list", "range list", "settings get", "job list", "job show", "job wait", "recover survey", "standby status", "cert revoked",
-	"events", "top", "debug bundle", "backup events",
+	"events", "top", "caller list", "debug bundle", "backup events",
 	"backup list", "backup windows", "backup verify", "backup schedule list", "backup imports", "purge schedule list", "index list", "index check",
 	"backup get", "backup scan", "backup history", "backup changes", "backup diff", "backup fingerprint",
 }
