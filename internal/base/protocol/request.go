@@ -26,6 +26,14 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.ListRangesRequest.with_system":   0,
 	"waybill.v1.PromoteStandbyRequest.mode":      0, // An earlier node leaves no fence, which is right for the modes that a cluster of its version accepts.
 
+	"waybill.v1.SetCallerRequest.rule":             uint32(CallerRules),
+	"waybill.v1.SetCallerRequest.next_revision":    uint32(CallerRules),
+	"waybill.v1.RemoveCallerRequest.name":          uint32(CallerRules),
+	"waybill.v1.RemoveCallerRequest.next_revision": uint32(CallerRules),
+	"waybill.v1.CallerRule.name":                   uint32(CallerRules),
+	"waybill.v1.CallerRule.priority":               uint32(CallerRules),
+	"waybill.v1.CallerRule.rate":                   uint32(CallerRules),
+
 	"waybill.v1.StartExportRequest.job":  uint32(Exports),
 	"waybill.v1.StartExportRequest.url":  uint32(Exports),
 	"waybill.v1.StartExportRequest.spec": uint32(Exports),

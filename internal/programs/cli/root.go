@@ -31,7 +31,7 @@ func topics() []topic {
 		of("Trying it out", devCommands, workloadCommands),
 		of("Reading and writing", writeCommands, readCommands),
 		of("Imports and backups", importCommands, backupCommands, jobCommands, blobCommands),
-		of("Running a cluster", startCommands, clusterCommands, rangeCommands, diagnosisCommands, certCommands, recoverCommands, kubernetesCommands),
+		of("Running a cluster", startCommands, clusterCommands, rangeCommands, diagnosisCommands, certCommands, callerCommands, recoverCommands, kubernetesCommands),
 	}
 }
 
