@@ -59,6 +59,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.peers(inc)
 	s.damage(inc)
 	s.admission(inc.admission)
+	s.callers(inc)
 	ctx, cancel := context.WithTimeout(m.n.ctx, tablesTimeout)
 	defer cancel()
 	s.gauge("tables_readable", "1 if the backups and jobs could be read.", oneIf(s.backups(ctx, inc) == nil && s.jobs(ctx, inc) == nil && s.standby(ctx, inc) == nil))

@@ -97,7 +97,8 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	require.NoError(t, err)
 	_, err = w.db.Restore(w.ctx, "s3://test/chain", waybill.RestoreOptions{AsOf: waybill.Latest})
 	require.Error(t, err, "the keys exist")
-	page := w.await("/metrics", `waybill_request_duration_seconds_count\{kind="commit"\} [1-9]`,
+	require.NoError(t, w.db.SetCaller(w.ctx, waybill.CallerRule{Name: "reports", Rate: 10}))
+	page := w.await("/metrics", `waybill_caller_rows_total\{caller="reports"\} 0`, `waybill_request_duration_seconds_count\{kind="commit"\} [1-9]`,
 		`waybill_request_failures_total\{code="not_covered",kind="get"\} 1`, `waybill_backup_age_seconds\{url="s3://test/chain"\}`,
 		`waybill_jobs\{kind="restore",state="failed"\} 1`, "waybill_ranges_unavailable 0", "waybill_ranges_under_replicated 0")
 
