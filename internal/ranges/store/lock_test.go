@@ -161,7 +161,10 @@ func TestPartsOnOneKeyAreWrittenInCommitOrder(t *testing.T) {
 			first.prepare()
 			low, high := c.Must(first.decision()).Timestamp, c.Must(second.decision()).Timestamp
 			resolved := c.Start(1, second.resolution(high))
-			time.Sleep(25 * time.Millisecond) // Soon after, the holder would ask about the first part itself.
+			// A resolution waits for the range's next write. Within 30 ms, the holder would ask about the first part itself.
+			time.Sleep(time.Millisecond)
+			c.Must(Put("y", "carries it"))
+			time.Sleep(10 * time.Millisecond)
 			stored, err := c.Engine(1).Get(Key("z"), high, func(uint64) uint64 { return 0 })
 			require.NoError(t, err)
 			require.Equal(t, "0", string(stored.Value))
