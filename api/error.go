@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -62,7 +63,7 @@ func AsError(err error) *Error {
 			return e
 		}
 	}
-	if s.Code() == codes.Unimplemented && strings.HasPrefix(s.Message(), "unknown method") { // The service is there, so this is a node.
+	if s.Code() == codes.Unimplemented && lackedByEarlierNodes(s.Message()) {
 		return &Error{Code: Code_REFUSED, Message: "the node runs an earlier release, so start every node with this one first: " + s.Message()}
 	}
 	switch s.Code() {
@@ -73,6 +74,12 @@ func AsError(err error) *Error {
 	default:
 		return &Error{Code: Code_INTERNAL, Message: s.Message()}
 	}
+}
+
+// lackedByEarlierNodes tells a node's "unimplemented" from another program's, which lacks the services that every release has.
+func lackedByEarlierNodes(message string) bool {
+	added := []string{"waybill.v1.Callers", "waybill.v1.Exports", "waybill.v1.Indexes", "waybill.wire.Lookups"}
+	return strings.HasPrefix(message, "unknown method") || slices.Contains(added, strings.TrimPrefix(message, "unknown service "))
 }
 
 var grpcCodes = map[Code]codes.Code{
