@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -50,6 +51,11 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.ExportSpec.text":         uint32(Exports),
 }
 
+// wholeRequests names those of which every field is new, so that a refusal does not blame their first.
+var wholeRequests = map[protoreflect.Name]string{
+	"CreateIndexRequest": "an index", "CheckIndexRequest": "an index", "DropIndexRequest": "an index", "StartExportRequest": "an export to a URL",
+}
+
 // IsOrder reports whether a gRPC method is one of the public ones whose requests other nodes may act on, as through a job's record.
 // Reads and transactions are not: the node that takes them translates them.
 func IsOrder(method string) bool {
@@ -85,7 +91,7 @@ func (n *Need) add(m protoreflect.Message) {
 		n.raise(uint32(KeyFormats), "a format in the key template of a URL")
 	}
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		n.raise(requestFields[field.FullName()], string(field.Name()))
+		n.raise(requestFields[field.FullName()], cmp.Or(wholeRequests[m.Descriptor().Name()], string(field.Name())))
 		switch {
 		case field.Message() == nil || field.IsMap():
 		case field.IsList():
