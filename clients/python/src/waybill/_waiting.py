@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import inspect
 import itertools
-import queue
 import random
 import signal
+import threading
 import time
 import traceback
 from collections.abc import AsyncGenerator, Coroutine, Generator
@@ -40,19 +40,22 @@ Waiter: TypeAlias = type[Bell]
 
 
 class Blocking:
-    """A signal's handler may raise anything, anywhere. That can leave a Future or a Condition locked, but not this queue."""
+    """A signal's handler may raise anything, anywhere. That can leave a Future or a Condition locked, but cannot upset a bare lock.
+
+    A SimpleQueue would wait for ever if a short time limit passed as its wait began.
+    """
 
     def __init__(self) -> None:
-        self._rung: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._silent = threading.Lock()
+        self._silent.acquire()
 
     def ring(self) -> None:
-        self._rung.put(None)
+        with contextlib.suppress(RuntimeError):  # It has rung already.
+            self._silent.release()
 
     async def wait(self, seconds: float) -> None:
         try:
-            self._rung.get(timeout=min(seconds, _LONGEST))
-        except queue.Empty:
-            pass
+            self._silent.acquire(timeout=min(seconds, _LONGEST))
         except WaybillError as error:
             error._from_handler = True
             raise
