@@ -37,6 +37,7 @@ What went wrong on the way:
 - **Cutting from the last period's use** cut twice for one overload, since use is uneven. The batch job got 324 a second.
 - **Growing by 5% a period, with bursts of 0.1 s,** overshot: the ledger's p99 was 12 ms in one run of five. Bursts are now 10 ms, and growth is 1% near the level that last loaded the node.
 - **Taking that level from the last of several cuts** kept growth slow far below capacity, at 294-401 a second.
+- **A read that was held back was hedged,** and followers served it from their own buckets: about 140 gets a second at a rate of 100. A name with a rate or low priority now gets no hedges.
 
 ## What stands in the way
 

@@ -25,6 +25,7 @@ const (
 
 var (
 	errOverRate  = api.Errorf(api.Code_OVERLOADED, "this caller's name is over its rate on this node; send less, or raise it with 'waybill caller set'")
+	errNoHedge   = api.Errorf(api.Code_REFUSED, "this caller's name is limited, so its reads are not hedged; wait for the first copy")
 	errOverShare = api.Errorf(api.Code_OVERLOADED, "the node is loaded, and this caller's name is over its share; send less, or add nodes")
 )
 
@@ -68,8 +69,10 @@ type Work struct {
 	Rows int
 	// Begun work never waits.
 	Begun bool
-	// Patience, unless zero, is how long its caller waits for the answer. If it is negative, the call is refused unless it can start now.
+	// Patience, unless zero, is how long its caller waits for the answer.
 	Patience time.Duration
+	// Hedge marks the second copy of a read that is late elsewhere.
+	Hedge bool
 	// From may be nil.
 	From *Sender
 }
@@ -156,6 +159,10 @@ func (c *Callers) Turn(name string, w Work) (wait time.Duration, _ error) {
 	defer c.mu.Unlock()
 	now, rows := time.Now(), max(w.Rows, 1)
 	n := c.named(name, now)
+	// The first copy may be late because its name is held back there.
+	if w.Hedge && (n.rate.limit() > 0 || n.rule.GetPriority() == api.CallerRule_LOW || !n.share.has(now, 1)) {
+		return 0, errNoHedge
+	}
 	c.count(n, w.From)
 	if !w.Begun {
 		forRate, forShare, most := n.rate.wait(now), n.share.wait(now), longestWait

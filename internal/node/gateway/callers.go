@@ -46,7 +46,9 @@ func (s *service) workOf(req proto.Message) (_ admission.Work, charged bool) {
 		}
 		for _, inner := range [...]proto.Message{r.Get, r.Scan, r.Count, r.Lookup, r.Txn} {
 			if inner.ProtoReflect().IsValid() {
-				return s.workOf(inner)
+				work, _ := s.workOf(inner)
+				work.Hedge = r.Hedge && r.Txn == nil
+				return work, true
 			}
 		}
 	}
@@ -90,11 +92,8 @@ func (s *service) awaitTurn(ctx context.Context, req proto.Message) error {
 
 // turnOf is for a stream's reader, which must not wait, since the steps of begun transactions come behind.
 func (b *batchStream) turnOf(call *api.Call) (time.Duration, error) {
-	switch {
-	case !b.budget.Callers.Ruled():
+	if !b.budget.Callers.Ruled() {
 		return 0, nil
-	case call.Hedge:
-		return b.turn(b.ctx, call, -1)
 	}
 	return b.turn(b.ctx, call, timeoutOf(call))
 }

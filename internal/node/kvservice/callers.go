@@ -51,9 +51,7 @@ func (st *stream) heldBack(req *wire.Request, start func(*wire.Request)) bool {
 	s, long := st.server, req.LongRead() && !req.InTxn
 	callers := &s.admission.Callers
 	work := admission.Work{Rows: req.Rows(), Begun: !req.Begins() && !long, Patience: time.Duration(req.TimeoutMs) * time.Millisecond, From: &st.sender}
-	if req.Hedge {
-		work.Patience = -1
-	}
+	work.Hedge = req.Hedge
 	wait, err := callers.Turn(st.label, work)
 	switch {
 	case err != nil && req.Hedge:
