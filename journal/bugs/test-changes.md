@@ -60,3 +60,39 @@ Changes of plumbing alone are left out.
 | `RecoveryLeavesNoTransactionInPart`, `ImportThatTheClustersOwnTablesLost…` | Their scene took the tables off a node as if they had moved, which `recover` now refuses | It leaves no such sign. The assertions are the same |
 | ageing's `AHeldImportAbortsItselfAfterADay` | It passed the day by restarts, which now end the import | No restart, and the cause is asserted |
 | `RunbookAccidentalDelete`, `RunbookFullDisk` | They imported a plain pipe | `--rows 1` |
+
+## With permits, hedges by default, separate runs and backup format 5
+
+Another model, which wrote none of these changes, read every changed line of the tests, the planted bugs and `.ci` since 9fd01eab.
+
+### Weaker without need, and mended
+
+| Test | What had happened | Now |
+|---|---|---|
+| `PartsOnOneKeyAreWrittenInCommitOrder` | Its wait went from 300 to 25 ms, since a holder now asks about a part after 30. A resolution still waits for the range's next write then, so its planted bug of X9 was missed | The test makes that write. The bug is caught five times of five |
+
+### Weaker, by a decision
+
+| What | Verdict |
+|---|---|
+| The stores' tests, and all but one ending of the search, run without permits, which users have on | **A gap, with no bug found in it.** With permits on, 332 of the 343 tests pass, and so does the search at its default depth. Ten of the others script what permits end: a cut-off holder that proposes, an idle one that answers at once or sends nothing, or a lease that needs none. In `StarvedStoresElectWithoutAStorm` the stores had sent their 80 messages a range with half of the ranges still unheld |
+| `RestingNodeNoticesSilenceAsSoonAsABusyOne` has a node that only one router cannot hear | Sound. A moved lease is now found before that timer, so the old scene would not reach it. The bounds are the same |
+| The fake store counts inquiries apart from requests | Sound, and `SlowRequestsFinish` bounds them |
+| The backups' model restores only by `StateInSheets`, and takes every sheet | Stricter in order and fingerprints. Sheets that a caller declines are left to other tests |
+| Limits against hangs: 60 minutes for work that yields, and `test/watchdog` for seeds and scenes | Sound. None is an assertion of a test, and a timeout is no catch of a planted bug. A loop still ends by its CPU time. A process that stays stopped or in a disk's wait now ends only by the outer limit |
+| New tests whose limits were set after a run: 400 ms in `TransactionsLeaveASilentNode`, and 150 of 360 in `ManySplitsAreDealtOutThoughThatTakesSeconds` | They show the fix, and no target. The first follows from X17's 250 ms |
+| Two new scenes of indexes whose disks go back now use copies that the cluster finds out | Sound. The others lay outside the assumptions, and the manual asks for `index check` there |
+
+### Outdated, and replaced by one as strict
+
+| Tests | Replacement |
+|---|---|
+| `PacerHoldsOnlyAfterACrowd` | The rule moved to the batcher, and `OnlyIndependentCallersAreHeldForACrowd` tests it there |
+| `IndexFollowsRacingMoves`, of a recipe that left the manual | `OneOfRacingTrucksGetsAPlate`, of the new one |
+| `UnknownFormatVersionIsRefused`; `RangeWithLiveRowsTakesABlockLittleByLittle`; `FollowerAnswersWithoutTheHolder` | Version 6; rows as large as the new step; twice H4's new time. The assertions are the same |
+| The control half of `ReadsDoNotWaitForAKilledOrPausedHolder` | It turns `quick_failover` off too, and still requires the long wait |
+| The search ends a history at its first loss | The test has failed by then |
+| Planted bugs of L2, H1, A4, R2, R6 and X3, whose text moved | The same edits. That of R6 was run again |
+
+`CallsThatWaitForCreditFollowTheLease`, the fault suite's slice and the models of `lsm` and `mvcc` became stricter.
+Four tests lost the mark of a known issue with their limits unchanged, and one new test has it (bug 2540). `guarantees.md` has no new assumption.
