@@ -1734,6 +1734,237 @@ func (x *StatusResponse) GetUnderReplicatedRanges() uint32 {
 	return 0
 }
 
+// SpanReplicas is how many replicas some keys are to have. An empty end is unbounded.
+type SpanReplicas struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// 3 or 5.
+	Replicas      uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanReplicas) Reset() {
+	*x = SpanReplicas{}
+	mi := &file_api_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanReplicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanReplicas) ProtoMessage() {}
+
+func (x *SpanReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanReplicas.ProtoReflect.Descriptor instead.
+func (*SpanReplicas) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SpanReplicas) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *SpanReplicas) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *SpanReplicas) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+type SetReplicasRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *SpanReplicas          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// As in SetSettingRequest.
+	NextRevision  uint64 `protobuf:"varint,2,opt,name=next_revision,json=nextRevision,proto3" json:"next_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicasRequest) Reset() {
+	*x = SetReplicasRequest{}
+	mi := &file_api_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicasRequest) ProtoMessage() {}
+
+func (x *SetReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicasRequest.ProtoReflect.Descriptor instead.
+func (*SetReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SetReplicasRequest) GetSpan() *SpanReplicas {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SetReplicasRequest) GetNextRevision() uint64 {
+	if x != nil {
+		return x.NextRevision
+	}
+	return 0
+}
+
+type SetReplicasResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicasResponse) Reset() {
+	*x = SetReplicasResponse{}
+	mi := &file_api_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicasResponse) ProtoMessage() {}
+
+func (x *SetReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicasResponse.ProtoReflect.Descriptor instead.
+func (*SetReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
+}
+
+type ListReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReplicasRequest) Reset() {
+	*x = ListReplicasRequest{}
+	mi := &file_api_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReplicasRequest) ProtoMessage() {}
+
+func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
+func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
+}
+
+type ListReplicasResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*SpanReplicas        `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReplicasResponse) Reset() {
+	*x = ListReplicasResponse{}
+	mi := &file_api_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReplicasResponse) ProtoMessage() {}
+
+func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
+func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListReplicasResponse) GetSpans() []*SpanReplicas {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // Certificate says when one ends.
 type Node_Certificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1750,7 +1981,7 @@ type Node_Certificate struct {
 
 func (x *Node_Certificate) Reset() {
 	*x = Node_Certificate{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1993,7 @@ func (x *Node_Certificate) String() string {
 func (*Node_Certificate) ProtoMessage() {}
 
 func (x *Node_Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,9 +2167,20 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\x12\x16\n" +
 	"\x06ranges\x18\x05 \x01(\rR\x06ranges\x12-\n" +
 	"\x12unavailable_ranges\x18\x06 \x01(\rR\x11unavailableRanges\x126\n" +
-	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges2B\n" +
+	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges\"N\n" +
+	"\fSpanReplicas\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\fR\x02to\x12\x1a\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\"g\n" +
+	"\x12SetReplicasRequest\x12,\n" +
+	"\x04span\x18\x01 \x01(\v2\x18.waybill.v1.SpanReplicasR\x04span\x12#\n" +
+	"\rnext_revision\x18\x02 \x01(\x04R\fnextRevision\"\x15\n" +
+	"\x13SetReplicasResponse\"\x15\n" +
+	"\x13ListReplicasRequest\"F\n" +
+	"\x14ListReplicasResponse\x12.\n" +
+	"\x05spans\x18\x01 \x03(\v2\x18.waybill.v1.SpanReplicasR\x05spans2B\n" +
 	"\x05Setup\x129\n" +
-	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\xde\a\n" +
+	"\x04Init\x12\x17.waybill.v1.InitRequest\x1a\x18.waybill.v1.InitResponse2\x81\t\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.waybill.v1.StatusRequest\x1a\x1a.waybill.v1.StatusResponse\x12H\n" +
 	"\tListNodes\x12\x1c.waybill.v1.ListNodesRequest\x1a\x1d.waybill.v1.ListNodesResponse\x12A\n" +
@@ -1955,7 +2197,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rFinishUpgrade\x12 .waybill.v1.FinishUpgradeRequest\x1a!.waybill.v1.FinishUpgradeResponse\x12Q\n" +
 	"\fListSettings\x12\x1f.waybill.v1.ListSettingsRequest\x1a .waybill.v1.ListSettingsResponse\x12@\n" +
 	"\n" +
-	"SetSetting\x12\x1d.waybill.v1.SetSettingRequest\x1a\x13.waybill.v1.SettingB#Z!github.com/tallowmere/waybill/apib\x06proto3"
+	"SetSetting\x12\x1d.waybill.v1.SetSettingRequest\x1a\x13.waybill.v1.Setting\x12N\n" +
+	"\vSetReplicas\x12\x1e.waybill.v1.SetReplicasRequest\x1a\x1f.waybill.v1.SetReplicasResponse\x12Q\n" +
+	"\fListReplicas\x12\x1f.waybill.v1.ListReplicasRequest\x1a .waybill.v1.ListReplicasResponseB#Z!github.com/tallowmere/waybill/apib\x06proto3"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -1970,7 +2214,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_admin_proto_goTypes = []any{
 	(OrderNodeRequest_Order)(0),   // 0: waybill.v1.OrderNodeRequest.Order
 	(*InitRequest)(nil),           // 1: waybill.v1.InitRequest
@@ -2000,47 +2244,58 @@ var file_api_admin_proto_goTypes = []any{
 	(*SetSettingRequest)(nil),     // 25: waybill.v1.SetSettingRequest
 	(*StatusRequest)(nil),         // 26: waybill.v1.StatusRequest
 	(*StatusResponse)(nil),        // 27: waybill.v1.StatusResponse
-	(*Node_Certificate)(nil),      // 28: waybill.v1.Node.Certificate
+	(*SpanReplicas)(nil),          // 28: waybill.v1.SpanReplicas
+	(*SetReplicasRequest)(nil),    // 29: waybill.v1.SetReplicasRequest
+	(*SetReplicasResponse)(nil),   // 30: waybill.v1.SetReplicasResponse
+	(*ListReplicasRequest)(nil),   // 31: waybill.v1.ListReplicasRequest
+	(*ListReplicasResponse)(nil),  // 32: waybill.v1.ListReplicasResponse
+	(*Node_Certificate)(nil),      // 33: waybill.v1.Node.Certificate
 }
 var file_api_admin_proto_depIdxs = []int32{
-	28, // 0: waybill.v1.Node.certificates:type_name -> waybill.v1.Node.Certificate
+	33, // 0: waybill.v1.Node.certificates:type_name -> waybill.v1.Node.Certificate
 	3,  // 1: waybill.v1.ListNodesResponse.nodes:type_name -> waybill.v1.Node
 	0,  // 2: waybill.v1.OrderNodeRequest.order:type_name -> waybill.v1.OrderNodeRequest.Order
 	22, // 3: waybill.v1.ListSettingsResponse.settings:type_name -> waybill.v1.Setting
 	3,  // 4: waybill.v1.StatusResponse.nodes:type_name -> waybill.v1.Node
-	1,  // 5: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
-	26, // 6: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
-	4,  // 7: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
-	6,  // 8: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
-	8,  // 9: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
-	9,  // 10: waybill.v1.Admin.SplitRanges:input_type -> waybill.v1.SplitRangesRequest
-	11, // 11: waybill.v1.Admin.MergeRanges:input_type -> waybill.v1.MergeRangesRequest
-	13, // 12: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
-	15, // 13: waybill.v1.Admin.OrderNode:input_type -> waybill.v1.OrderNodeRequest
-	15, // 14: waybill.v1.Admin.CheckOrder:input_type -> waybill.v1.OrderNodeRequest
-	18, // 15: waybill.v1.Admin.AbandonNode:input_type -> waybill.v1.AbandonNodeRequest
-	20, // 16: waybill.v1.Admin.FinishUpgrade:input_type -> waybill.v1.FinishUpgradeRequest
-	23, // 17: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
-	25, // 18: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
-	2,  // 19: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
-	27, // 20: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
-	5,  // 21: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
-	3,  // 22: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
-	7,  // 23: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
-	10, // 24: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
-	12, // 25: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
-	14, // 26: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
-	16, // 27: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
-	17, // 28: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
-	19, // 29: waybill.v1.Admin.AbandonNode:output_type -> waybill.v1.AbandonNodeResponse
-	21, // 30: waybill.v1.Admin.FinishUpgrade:output_type -> waybill.v1.FinishUpgradeResponse
-	24, // 31: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
-	22, // 32: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
-	19, // [19:33] is the sub-list for method output_type
-	5,  // [5:19] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	28, // 5: waybill.v1.SetReplicasRequest.span:type_name -> waybill.v1.SpanReplicas
+	28, // 6: waybill.v1.ListReplicasResponse.spans:type_name -> waybill.v1.SpanReplicas
+	1,  // 7: waybill.v1.Setup.Init:input_type -> waybill.v1.InitRequest
+	26, // 8: waybill.v1.Admin.Status:input_type -> waybill.v1.StatusRequest
+	4,  // 9: waybill.v1.Admin.ListNodes:input_type -> waybill.v1.ListNodesRequest
+	6,  // 10: waybill.v1.Admin.DescribeNode:input_type -> waybill.v1.DescribeNodeRequest
+	8,  // 11: waybill.v1.Admin.ListRanges:input_type -> waybill.v1.ListRangesRequest
+	9,  // 12: waybill.v1.Admin.SplitRanges:input_type -> waybill.v1.SplitRangesRequest
+	11, // 13: waybill.v1.Admin.MergeRanges:input_type -> waybill.v1.MergeRangesRequest
+	13, // 14: waybill.v1.Admin.TransferLease:input_type -> waybill.v1.TransferLeaseRequest
+	15, // 15: waybill.v1.Admin.OrderNode:input_type -> waybill.v1.OrderNodeRequest
+	15, // 16: waybill.v1.Admin.CheckOrder:input_type -> waybill.v1.OrderNodeRequest
+	18, // 17: waybill.v1.Admin.AbandonNode:input_type -> waybill.v1.AbandonNodeRequest
+	20, // 18: waybill.v1.Admin.FinishUpgrade:input_type -> waybill.v1.FinishUpgradeRequest
+	23, // 19: waybill.v1.Admin.ListSettings:input_type -> waybill.v1.ListSettingsRequest
+	25, // 20: waybill.v1.Admin.SetSetting:input_type -> waybill.v1.SetSettingRequest
+	29, // 21: waybill.v1.Admin.SetReplicas:input_type -> waybill.v1.SetReplicasRequest
+	31, // 22: waybill.v1.Admin.ListReplicas:input_type -> waybill.v1.ListReplicasRequest
+	2,  // 23: waybill.v1.Setup.Init:output_type -> waybill.v1.InitResponse
+	27, // 24: waybill.v1.Admin.Status:output_type -> waybill.v1.StatusResponse
+	5,  // 25: waybill.v1.Admin.ListNodes:output_type -> waybill.v1.ListNodesResponse
+	3,  // 26: waybill.v1.Admin.DescribeNode:output_type -> waybill.v1.Node
+	7,  // 27: waybill.v1.Admin.ListRanges:output_type -> waybill.v1.Range
+	10, // 28: waybill.v1.Admin.SplitRanges:output_type -> waybill.v1.SplitRangesResponse
+	12, // 29: waybill.v1.Admin.MergeRanges:output_type -> waybill.v1.MergeRangesResponse
+	14, // 30: waybill.v1.Admin.TransferLease:output_type -> waybill.v1.TransferLeaseResponse
+	16, // 31: waybill.v1.Admin.OrderNode:output_type -> waybill.v1.OrderNodeResponse
+	17, // 32: waybill.v1.Admin.CheckOrder:output_type -> waybill.v1.CheckOrderResponse
+	19, // 33: waybill.v1.Admin.AbandonNode:output_type -> waybill.v1.AbandonNodeResponse
+	21, // 34: waybill.v1.Admin.FinishUpgrade:output_type -> waybill.v1.FinishUpgradeResponse
+	24, // 35: waybill.v1.Admin.ListSettings:output_type -> waybill.v1.ListSettingsResponse
+	22, // 36: waybill.v1.Admin.SetSetting:output_type -> waybill.v1.Setting
+	30, // 37: waybill.v1.Admin.SetReplicas:output_type -> waybill.v1.SetReplicasResponse
+	32, // 38: waybill.v1.Admin.ListReplicas:output_type -> waybill.v1.ListReplicasResponse
+	23, // [23:39] is the sub-list for method output_type
+	7,  // [7:23] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2054,7 +2309,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -144,6 +144,8 @@ const (
 	Admin_FinishUpgrade_FullMethodName = "/waybill.v1.Admin/FinishUpgrade"
 	Admin_ListSettings_FullMethodName  = "/waybill.v1.Admin/ListSettings"
 	Admin_SetSetting_FullMethodName    = "/waybill.v1.Admin/SetSetting"
+	Admin_SetReplicas_FullMethodName   = "/waybill.v1.Admin/SetReplicas"
+	Admin_ListReplicas_FullMethodName  = "/waybill.v1.Admin/ListReplicas"
 )
 
 // AdminClient is the client API for Admin service.
@@ -182,6 +184,11 @@ type AdminClient interface {
 	ListSettings(ctx context.Context, in *ListSettingsRequest, opts ...grpc.CallOption) (*ListSettingsResponse, error)
 	// SetSetting changes one setting. Nodes follow it within a few seconds.
 	SetSetting(ctx context.Context, in *SetSettingRequest, opts ...grpc.CallOption) (*Setting, error)
+	// SetReplicas says how many replicas some keys are to have, and returns before they do. Five are REFUSED among
+	// fewer nodes.
+	SetReplicas(ctx context.Context, in *SetReplicasRequest, opts ...grpc.CallOption) (*SetReplicasResponse, error)
+	// ListReplicas gives that number for all users' keys, in key order.
+	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
 }
 
 type adminClient struct {
@@ -331,6 +338,26 @@ func (c *adminClient) SetSetting(ctx context.Context, in *SetSettingRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) SetReplicas(ctx context.Context, in *SetReplicasRequest, opts ...grpc.CallOption) (*SetReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetReplicasResponse)
+	err := c.cc.Invoke(ctx, Admin_SetReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReplicasResponse)
+	err := c.cc.Invoke(ctx, Admin_ListReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -367,6 +394,11 @@ type AdminServer interface {
 	ListSettings(context.Context, *ListSettingsRequest) (*ListSettingsResponse, error)
 	// SetSetting changes one setting. Nodes follow it within a few seconds.
 	SetSetting(context.Context, *SetSettingRequest) (*Setting, error)
+	// SetReplicas says how many replicas some keys are to have, and returns before they do. Five are REFUSED among
+	// fewer nodes.
+	SetReplicas(context.Context, *SetReplicasRequest) (*SetReplicasResponse, error)
+	// ListReplicas gives that number for all users' keys, in key order.
+	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -415,6 +447,12 @@ func (UnimplementedAdminServer) ListSettings(context.Context, *ListSettingsReque
 }
 func (UnimplementedAdminServer) SetSetting(context.Context, *SetSettingRequest) (*Setting, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetSetting not implemented")
+}
+func (UnimplementedAdminServer) SetReplicas(context.Context, *SetReplicasRequest) (*SetReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetReplicas not implemented")
+}
+func (UnimplementedAdminServer) ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -664,6 +702,42 @@ func _Admin_SetSetting_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetReplicas(ctx, req.(*SetReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListReplicas(ctx, req.(*ListReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -718,6 +792,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetSetting",
 			Handler:    _Admin_SetSetting_Handler,
+		},
+		{
+			MethodName: "SetReplicas",
+			Handler:    _Admin_SetReplicas_Handler,
+		},
+		{
+			MethodName: "ListReplicas",
+			Handler:    _Admin_ListReplicas_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

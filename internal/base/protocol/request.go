@@ -35,6 +35,12 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.CallerRule.priority":               uint32(CallerRules),
 	"waybill.v1.CallerRule.rate":                   uint32(CallerRules),
 
+	"waybill.v1.SetReplicasRequest.span":          uint32(FiveVoters),
+	"waybill.v1.SetReplicasRequest.next_revision": uint32(FiveVoters),
+	"waybill.v1.SpanReplicas.from":                uint32(FiveVoters),
+	"waybill.v1.SpanReplicas.to":                  uint32(FiveVoters),
+	"waybill.v1.SpanReplicas.replicas":            uint32(FiveVoters),
+
 	"waybill.v1.StartExportRequest.job":  uint32(Exports),
 	"waybill.v1.StartExportRequest.url":  uint32(Exports),
 	"waybill.v1.StartExportRequest.spec": uint32(Exports),

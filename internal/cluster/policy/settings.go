@@ -28,6 +28,7 @@ type Values struct {
 	AloneSince             hlc.Timestamp
 	HedgedReads            bool
 	QuickFailover          bool
+	LeaseZones             []string
 }
 
 // Defaults returns the settings of a new cluster.
@@ -63,6 +64,7 @@ func (v *Values) settings() []setting {
 		{"alone_since", "Since when a cluster that this one has taken over from gives no timestamps to its clients", moment{&v.AloneSince}},
 		{"hedged_reads", "Whether a follower may answer a read whose holder is late", toggle{&v.HedgedReads}},
 		{"quick_failover", "Whether followers replace a silent holder as soon as a request waits for it", toggle{&v.QuickFailover}},
+		{LeaseZones, "The zones that should hold the leases, with commas between them", zones{&v.LeaseZones}},
 	}
 }
 
