@@ -9,7 +9,7 @@ from waybill._waiting import Blocking, finish
 class ShortWaits(unittest.TestCase):
     def test_each_ends(self) -> None:
         def wait_often() -> None:
-            for _ in range(10000):
+            for _ in range(40000):
                 finish(Blocking().wait(1e-7))
 
         caller = threading.Thread(target=wait_often, daemon=True)
