@@ -239,7 +239,9 @@ type Policy struct {
 	HistorySet uint64 `protobuf:"fixed64,50,opt,name=history_set,json=historySet,proto3" json:"history_set,omitempty"`
 	Stop       *Stop  `protobuf:"bytes,40,opt,name=stop,proto3" json:"stop,omitempty"`
 	// In order of name.
-	Callers       []*api.CallerRule `protobuf:"bytes,71,rep,name=callers,proto3" json:"callers,omitempty"`
+	Callers []*api.CallerRule `protobuf:"bytes,71,rep,name=callers,proto3" json:"callers,omitempty"`
+	// The users' keys that are to have five voters, in order.
+	FiveVoters    []*Span `protobuf:"bytes,60,rep,name=five_voters,json=fiveVoters,proto3" json:"five_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *Policy) GetStop() *Stop {
 func (x *Policy) GetCallers() []*api.CallerRule {
 	if x != nil {
 		return x.Callers
+	}
+	return nil
+}
+
+func (x *Policy) GetFiveVoters() []*Span {
+	if x != nil {
+		return x.FiveVoters
 	}
 	return nil
 }
@@ -1555,12 +1564,12 @@ var File_api_wire_member_proto protoreflect.FileDescriptor
 
 const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x10api/caller.proto\x1a\x16api/certificates.proto\x1a\x17api/wire/liveness.proto\x1a\x16api/wire/standby.proto\"$\n" +
+	"\x15api/wire/member.proto\x12\fwaybill.wire\x1a\x10api/caller.proto\x1a\x16api/certificates.proto\x1a\x17api/wire/liveness.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/standby.proto\"$\n" +
 	"\fGaugeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\";\n" +
 	"\rGaugeResponse\x12\x14\n" +
 	"\x05quiet\x18\x01 \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xfd\x03\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xb2\x04\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12>\n" +
@@ -1572,7 +1581,9 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\vhistory_set\x182 \x01(\x06R\n" +
 	"historySet\x12&\n" +
 	"\x04stop\x18( \x01(\v2\x12.waybill.wire.StopR\x04stop\x120\n" +
-	"\acallers\x18G \x03(\v2\x16.waybill.v1.CallerRuleR\acallers\x1a;\n" +
+	"\acallers\x18G \x03(\v2\x16.waybill.v1.CallerRuleR\acallers\x123\n" +
+	"\vfive_voters\x18< \x03(\v2\x12.waybill.wire.SpanR\n" +
+	"fiveVoters\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
@@ -1742,7 +1753,8 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*StandbyPolicy)(nil),    // 19: waybill.wire.StandbyPolicy
 	(*Stop)(nil),             // 20: waybill.wire.Stop
 	(*api.CallerRule)(nil),   // 21: waybill.v1.CallerRule
-	(*LogPosition)(nil),      // 22: waybill.wire.LogPosition
+	(*Span)(nil),             // 22: waybill.wire.Span
+	(*LogPosition)(nil),      // 23: waybill.wire.LogPosition
 }
 var file_api_wire_member_proto_depIdxs = []int32{
 	17, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
@@ -1751,32 +1763,33 @@ var file_api_wire_member_proto_depIdxs = []int32{
 	19, // 3: waybill.wire.Policy.standby:type_name -> waybill.wire.StandbyPolicy
 	20, // 4: waybill.wire.Policy.stop:type_name -> waybill.wire.Stop
 	21, // 5: waybill.wire.Policy.callers:type_name -> waybill.v1.CallerRule
-	0,  // 6: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
-	1,  // 7: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
-	22, // 8: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
-	6,  // 9: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
-	4,  // 10: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
-	9,  // 11: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
-	9,  // 12: waybill.wire.Gossip.stops:type_name -> waybill.wire.ClockJump
-	8,  // 13: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
-	10, // 14: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
-	10, // 15: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
-	7,  // 16: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 17: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	7,  // 18: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
-	11, // 19: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	13, // 20: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 21: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 22: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	7,  // 23: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
-	12, // 24: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	14, // 25: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 26: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	22, // [22:27] is the sub-list for method output_type
-	17, // [17:22] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 6: waybill.wire.Policy.five_voters:type_name -> waybill.wire.Span
+	0,  // 7: waybill.wire.Order.kind:type_name -> waybill.wire.Order.Kind
+	1,  // 8: waybill.wire.Member.state:type_name -> waybill.wire.Member.State
+	23, // 9: waybill.wire.Member.runs:type_name -> waybill.wire.LogPosition
+	6,  // 10: waybill.wire.Gossip.members:type_name -> waybill.wire.Member
+	4,  // 11: waybill.wire.Gossip.policy:type_name -> waybill.wire.Policy
+	9,  // 12: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
+	9,  // 13: waybill.wire.Gossip.stops:type_name -> waybill.wire.ClockJump
+	8,  // 14: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
+	10, // 15: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
+	10, // 16: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
+	7,  // 17: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 18: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	7,  // 19: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
+	11, // 20: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	13, // 21: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 22: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 23: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	7,  // 24: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
+	12, // 25: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	14, // 26: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 27: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	23, // [23:28] is the sub-list for method output_type
+	18, // [18:23] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }
@@ -1785,6 +1798,7 @@ func file_api_wire_member_proto_init() {
 		return
 	}
 	file_api_wire_liveness_proto_init()
+	file_api_wire_range_proto_init()
 	file_api_wire_standby_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -104,6 +104,13 @@ func (m *Policy) CloneVT() *Policy {
 		}
 		r.Callers = tmpContainer
 	}
+	if rhs := m.FiveVoters; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FiveVoters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -580,6 +587,20 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4
 			i--
 			dAtA[i] = 0xba
+		}
+	}
+	if len(m.FiveVoters) > 0 {
+		for iNdEx := len(m.FiveVoters) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FiveVoters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
 		}
 	}
 	if m.HistorySet != 0 {
@@ -1863,6 +1884,12 @@ func (m *Policy) SizeVT() (n int) {
 	if m.HistorySet != 0 {
 		n += 10
 	}
+	if len(m.FiveVoters) > 0 {
+		for _, e := range m.FiveVoters {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Callers) > 0 {
 		for _, e := range m.Callers {
 			if size, ok := interface{}(e).(interface {
@@ -2841,6 +2868,40 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistorySet = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FiveVoters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FiveVoters = append(m.FiveVoters, &Span{})
+			if err := m.FiveVoters[len(m.FiveVoters)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 71:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Callers", wireType)
@@ -6060,6 +6121,40 @@ func (m *Policy) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistorySet = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FiveVoters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FiveVoters = append(m.FiveVoters, &Span{})
+			if err := m.FiveVoters[len(m.FiveVoters)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 71:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Callers", wireType)

@@ -53,7 +53,7 @@ So permits belong inside `lease.Cover`, where everything that relies on the leas
 | **New.** A candidate counts a vote only while its voter cannot have restarted | B votes for C. A and D get a write. B is put back, and A vouches for it, with the lease of A, D and E. B acknowledges the write, which commits. E then votes for C, which wins with B's forgotten vote, and lacks the write |
 
 The first rule was expected. The second needs only **one** old disk. With three voters it cannot happen, since the forgotten vote had already made a majority, and the holder has no lease to vouch with.
-Today's ballot checks the support's epoch only for votes in doubt. It must do so for all, when the last one arrives: a restart ends that epoch, and the restarted store waits out 1.8 s before anyone can vouch for it.
+So a ballot of five checks the support's epoch for all votes, when the last one arrives. That needs a holder to wait 1.8 s before it vouches for a restarted store, which [had to be added](five-voters.md).
 
 With zones of 2, 2 and 1, a power cut after which one node stays dead leaves four voters in doubt, two of them in one zone. Those wait. In five zones they do not.
 

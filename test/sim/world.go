@@ -38,6 +38,8 @@ const (
 	firstSealSeed = 3_000_001
 	// Seeds from firstBlinkSeed on have short pauses, which call for hedged reads, beside the faults of the first seeds or, if even, of the last.
 	firstBlinkSeed = 4_000_001
+	// Seeds from firstFiveSeed on are like each of those in turn, with five nodes or more, and with five voters set and unset.
+	firstFiveSeed = 5_000_001
 )
 
 // Reporter takes a run's diary and its failures. It is called from many goroutines.
@@ -84,6 +86,11 @@ type world struct {
 func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	d := newDice(seed)
 	w := newWorld(d.fork(), r, logLevel)
+	five := seed >= firstFiveSeed
+	if five {
+		seed = likeEarlier(seed)
+		w.growForFive(d.fork())
+	}
 	w.blinks = seed >= firstBlinkSeed
 	hasSeals := seed >= firstSealSeed && (!w.blinks || seed%2 == 0)
 	hasSpell := seed >= firstSpellSeed && seed < firstSealSeed
@@ -104,6 +111,10 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { w.load.Run(ctx) })
+	stopRecounting := func() {}
+	if five {
+		stopRecounting = w.recount(d.fork())
+	}
 	stopBlinking := w.blink(seed)
 	switch {
 	case w.harsh:
@@ -118,8 +129,11 @@ func Run(seed uint64, r Reporter, logLevel slog.Level) {
 		w.injectFaults(d.fork())
 	}
 	stopBlinking()
+	stopRecounting()
 	switch last := d.fork(); {
 	case hasSeals:
+	case five && last.oneIn(2):
+		w.putBackZone(last)
 	case last.oneIn(3):
 		w.startOldDiskUnseen(last)
 	case last.oneIn(2):

@@ -77,10 +77,10 @@ func (all roster) apart(stores []wire.StoreID) []uint32 {
 	return nil
 }
 
-// sound reports whether a range is served, has all its voters, and each is current and in touch with all its peers. That is
+// sound reports whether a range is served, has three voters or more, and each is current and in touch with all its peers. That is
 // true of nearly all, so it allocates nothing.
 func (all roster) sound(r *wire.Route) bool {
-	return r.Holder != 0 && len(r.Range.Replicas) == balance.Replicas && !slices.ContainsFunc(r.Range.Replicas, func(replica *wire.Replica) bool {
+	return r.Holder != 0 && len(r.Range.Replicas) >= balance.Replicas && !slices.ContainsFunc(r.Range.Replicas, func(replica *wire.Replica) bool {
 		n := all[replica.Store]
 		return replica.Role != wire.Replica_VOTER || !n.GetLive() || n.Unvouched || len(n.UnheardNodes) > 0 || !holderCounts(r, replica.Store)
 	})

@@ -27,6 +27,8 @@ type departure struct {
 	exposed []*wire.Descriptor
 	// members counts the cluster's nodes.
 	members int
+	// voters is what ranges should have once those have left.
+	voters balance.Voters
 	// short is set if a decommission plainly cannot fit, and cramped says why room may hold it up.
 	short   *balance.Shortage
 	cramped string
@@ -46,6 +48,7 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 			d.heirs = append(d.heirs, wire.NewStoreID(n.Id, n.Life))
 		}
 	}
+	d.voters = balance.VotersOf(p, d.members-len(d.leaving))
 	if kind == wire.Order_DECOMMISSION {
 		d.weighRoom(nodes, func(n *api.Node) bool { return slices.Contains(d.leaving, n.Id) })
 	}
@@ -96,10 +99,11 @@ func (d *departure) add(r *wire.Route) error {
 	votes := func(store wire.StoreID) bool { return slices.Contains(stores, store) }
 	leaves := func(store wire.StoreID) bool { return slices.Contains(d.leaving, wire.NodeOf(store)) }
 	// A lease goes to another voter. The holder itself makes one of an heir, if the range lacks a voter or a follower is leaving.
-	getsVoter := len(stores) < balance.Replicas || slices.ContainsFunc(stores, func(v wire.StoreID) bool { return v != r.Holder && leaves(v) })
+	wanted := d.voters.Of(r.Range)
+	getsVoter := len(stores) < wanted || slices.ContainsFunc(stores, func(v wire.StoreID) bool { return v != r.Holder && leaves(v) })
 	takesLease := wire.NodeOf(r.Holder) != d.node || getsVoter && len(d.heirs) > 0 || slices.ContainsFunc(d.heirs, votes)
-	// Each replica that leaves goes to a store that has none.
-	takesReplica := len(d.heirs)-countFunc(d.heirs, votes) >= countFunc(stores, leaves)
+	// Each replica that leaves goes to a store that has none, unless the range has it to spare.
+	takesReplica := len(d.heirs)-countFunc(d.heirs, votes) >= countFunc(stores, leaves)-max(len(stores)-wanted, 0)
 	moving := len(stores) != len(r.Range.Replicas)
 	switch {
 	case r.Holder == 0:

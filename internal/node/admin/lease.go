@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/member"
-	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
 // transferTries bounds the tries of a transfer that meets other changes to its range.
@@ -131,7 +130,7 @@ func (s *Service) displaced(r *wire.Route, target *wire.Member) wire.StoreID {
 	if i := slices.IndexFunc(stores, func(v wire.StoreID) bool { return wire.NodeOf(v) == wire.NodeOf(target.Store) }); i >= 0 {
 		return stores[i]
 	}
-	if len(stores) < balance.Replicas {
+	if len(stores) < s.voters().Of(r.Range) {
 		return 0
 	}
 	rank := func(store wire.StoreID) uint64 {

@@ -20,23 +20,24 @@ func (s *Service) CheckRoom(ctx context.Context, what string, bytes uint64) erro
 		node.Live = s.cfg.Members.Live(m.Store)
 		gossiped = append(gossiped, node)
 	}
-	if shortOfRows(gossiped, bytes) == nil {
+	copies := s.voters().LeastForUsers()
+	if shortOfRows(gossiped, bytes, copies) == nil {
 		return nil
 	}
 	// Gossip may not know yet of space that has just been freed.
-	if short := shortOfRows(s.nodes(ctx), bytes); short != nil {
+	if short := shortOfRows(s.nodes(ctx), bytes, copies); short != nil {
 		return api.Errorf(api.Code_DISK_FULL, "%s cannot fit: with replicas it needs %v. Free some space or add nodes", what, short)
 	}
 	return nil
 }
 
 // shortOfRows counts a silent node's room, since it may return, but no copy for it.
-func shortOfRows(nodes []*api.Node, bytes uint64) *balance.Shortage {
+func shortOfRows(nodes []*api.Node, bytes uint64, copies int) *balance.Shortage {
 	work := balance.Work{Bytes: float64(bytes)}
 	var stores []*balance.Store
 	for _, n := range nodes {
 		if stores = append(stores, storeOf(n)); n.Live {
-			work.Copies = min(work.Copies+1, balance.Replicas)
+			work.Copies = min(work.Copies+1, copies)
 		}
 	}
 	return work.ShortageOn(stores)

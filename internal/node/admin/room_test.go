@@ -38,7 +38,7 @@ func TestOnlyRowsThatPlainlyCannotFitAreRefused(t *testing.T) {
 		"a silent node needs no copy":      {nodes: silent},
 		"a disk does not tell its size":    {nodes: unknown},
 	} {
-		short := shortOfRows(c.nodes, 30*gib)
+		short := shortOfRows(c.nodes, 30*gib, 3)
 		require.Equal(t, c.needed != 0, short != nil, name)
 		if short != nil {
 			require.Equal(t, []uint64{c.needed * gib, c.free * gib}, []uint64{short.Needed, short.Free}, name)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/cluster/policy"
 )
@@ -96,7 +97,14 @@ func (s *Service) SetSetting(ctx context.Context, req *api.SetSettingRequest) (*
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "this node has yet to join the cluster's run")
 	}
 	now := max(s.cfg.DB.Router().Time(), run.Began)
-	p, err := s.amender(req.NextRevision)(ctx, func(p *wire.Policy) error { return policy.SetAt(p, req.Name, req.Value, now) })
+	p, err := s.amender(req.NextRevision)(ctx, func(p *wire.Policy) error {
+		if req.Name == policy.LeaseZones {
+			if err := protocol.LeaseZones.Require(req.Name, p.ClusterVersion); err != nil {
+				return err
+			}
+		}
+		return policy.SetAt(p, req.Name, req.Value, now)
+	})
 	if err != nil {
 		return nil, err
 	}

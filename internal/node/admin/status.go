@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -36,6 +37,7 @@ type findings struct {
 	policy     *wire.Policy
 	settings   policy.Values
 	placement  func() *balance.Cluster
+	voters     balance.Voters
 	// instead says, by node, what runs at the address of a member whose store does not answer.
 	instead map[uint32]string
 	lookups []string
@@ -70,6 +72,9 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		if f.tablesErr == nil {
 			f.purges, f.tablesErr = s.cfg.Purges(ctx)
 		}
+		if f.tablesErr == nil {
+			_, f.tablesErr = s.readPolicy(ctx) // Gossip may not have brought a number of replicas that was just set.
+		}
 		if f.tablesErr == nil && slices.ContainsFunc(f.jobs, func(j *api.Job) bool { return j.Kind == api.KindStandby }) {
 			f.standby, f.tablesErr = s.cfg.Standby(ctx)
 		}
@@ -79,7 +84,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		return nil
 	})
 	wg.Wait()
-	f.stop = s.cfg.Members.Policy().GetStop()
+	f.stop, f.voters = s.cfg.Members.Policy().GetStop(), s.voters()
 	if len(f.judge().Problems) == 0 {
 		// The ranges may have taken seconds, in which a node that had answered can find that its disk is old.
 		// Operators take the next disk away on this verdict.
@@ -121,6 +126,8 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeRanges(r)
 	f.judgeCurrent(r)
 	f.judgeSharedZones(r)
+	f.noteFiveVoters(r)
+	f.noteLeaseZones(r)
 	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
 	f.judgeRoom(r)
@@ -227,17 +234,18 @@ func (f findings) judgeRanges(r report) {
 	for _, n := range f.nodes {
 		live[wire.NewStoreID(n.Id, n.Life)] = n.Live
 	}
-	all, want := rosterOf(f.nodes), min(balance.Replicas, len(f.nodes))
-	var unavailable, short []*wire.Descriptor
+	all, short := rosterOf(f.nodes), map[int][]*wire.Descriptor{}
+	var unavailable []*wire.Descriptor
 	for _, route := range f.ranges {
-		if all.sound(route) {
+		want := min(f.voters.Of(route.Range), len(f.nodes))
+		if all.sound(route) && len(route.Range.Replicas) >= want {
 			continue
 		}
 		working, _ := LiveVoters(route.Range, live)
 		if route.Holder == 0 {
 			unavailable = append(unavailable, route.Range)
 		} else if working < want {
-			short = append(short, route.Range)
+			short[want] = append(short[want], route.Range)
 		}
 		if route.Holder != 0 && len(all.current(route)) < want {
 			r.UnderReplicatedRanges++
@@ -250,8 +258,8 @@ func (f findings) judgeRanges(r report) {
 			count(len(unavailable), "range"), examples(unavailable))
 		judgeSystemRanges(r, unavailable, func(store wire.StoreID) bool { return live[store] })
 	}
-	if len(short) > 0 {
-		r.problem("Fewer than %d live nodes hold %s: %s.", want, count(len(short), "range"), examples(short))
+	for _, want := range slices.Sorted(maps.Keys(short)) {
+		r.problem("Fewer than %d live nodes hold %s: %s.", want, count(len(short[want]), "range"), examples(short[want]))
 	}
 	if f.rangesErr != nil {
 		r.problem("Not all ranges could be checked: %v.", f.rangesErr)

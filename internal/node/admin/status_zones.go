@@ -45,16 +45,16 @@ func (f findings) lostZones() []string {
 func (f findings) judgeZones(r report) {
 	for _, zone := range f.lostZones() {
 		r.problem("Zone %q is down. Its replicas are rebuilt in the other zones after %v or more, and only if those have ample room. "+
-			"Until then its ranges have two replicas, so stop no other node. If it will not return, add nodes and decommission all of its own.",
+			"Until then its ranges may have no replica to spare, so stop no other node. If it will not return, add nodes and decommission all of its own.",
 			zone, f.settings.DeadAfter)
 	}
 }
 
 // judgeSharedZones tells of the ranges that one zone's loss would stop, though there are zones enough.
 func (f findings) judgeSharedZones(r report) {
-	zones := map[string]bool{}
+	zones := map[string]int{}
 	for _, n := range f.nodes {
-		zones[n.Zone] = true
+		zones[n.Zone]++
 	}
 	if len(zones) < balance.Replicas {
 		return
@@ -64,11 +64,13 @@ func (f findings) judgeSharedZones(r report) {
 	for _, route := range f.ranges {
 		clear(zones)
 		stores := slices.DeleteFunc(voters(route.Range), func(store wire.StoreID) bool { return all[store] == nil })
+		most := 0
 		for _, store := range stores {
-			zones[all[store].Zone] = true
+			zones[all[store].Zone]++
+			most = max(most, zones[all[store].Zone])
 		}
 		switch {
-		case len(stores) != balance.Replicas || len(zones) == len(stores):
+		case len(stores) != f.voters.Of(route.Range) || 2*most < len(stores):
 		case f.placement().WillSpread(route.Range, route.Holder):
 			moving = append(moving, route.Range)
 		default:
@@ -82,5 +84,14 @@ func (f findings) judgeSharedZones(r report) {
 	if len(stuck) > 0 {
 		r.note("One zone has most replicas of %s: %s. They cannot move at present, which takes live replicas and a node with room in a third zone. "+
 			"Take no zone down until they have.", count(len(stuck), "range"), examples(stuck))
+	}
+}
+
+// noteLeaseZones tells of a zone that is to hold leases and has no node, which may be a slip of the pen.
+func (f findings) noteLeaseZones(r report) {
+	for _, zone := range f.settings.LeaseZones {
+		if !slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return n.Zone == zone }) {
+			r.note("The setting lease_zones names %q, and no node is in that zone.", zone)
+		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
+	"github.com/tallowmere/waybill/internal/placement/balance"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
 // Nodes that are called lost may only be cut off, and one history must serve (R21). If they are fewer than half of the members,
@@ -120,5 +122,20 @@ func (p *Plan) checkTablesCurrent() error {
 				wire.NodeOf(kept.Store), wire.NodeOf(store))
 		}
 	}
-	return nil
+	return p.checkLostBeginNoRun(d)
+}
+
+// checkLostBeginNoRun is the same for tables with five voters, of which four can elect after a restart (R6). That matters only if the lost nodes keep their lease.
+func (p *Plan) checkLostBeginNoRun(tables *wire.Descriptor) error {
+	restarted := func(store wire.StoreID) lease.Weight {
+		if p.surveys[store] != nil {
+			return lease.Silent
+		}
+		return lease.Doubtful
+	}
+	if len(tables.Replicas) < balance.MostReplicas || !lease.Decisive(tables, nil, restarted) || p.CheckLostNodesStop() == nil {
+		return nil
+	}
+	return refuse("the lost nodes have four of the five replicas of the cluster's own tables, and would serve again by themselves if they were started: " +
+		"start one of them with its disk and survey it too, or restore a backup into a new cluster")
 }

@@ -67,6 +67,7 @@ var rules = map[string]rule{
 	api.Admin_ListNodes_FullMethodName:     watching,
 	api.Admin_ListRanges_FullMethodName:    watching,
 	api.Admin_ListSettings_FullMethodName:  watching,
+	api.Admin_ListReplicas_FullMethodName:  watching,
 	api.Admin_DescribeNode_FullMethodName:  inspecting,
 	api.Admin_CheckOrder_FullMethodName:    inspecting,
 	api.Admin_SplitRanges_FullMethodName:   arranging,
@@ -76,6 +77,7 @@ var rules = map[string]rule{
 	api.Admin_AbandonNode_FullMethodName:   ordering,
 	api.Admin_FinishUpgrade_FullMethodName: ordering,
 	api.Admin_SetSetting_FullMethodName:    ordering,
+	api.Admin_SetReplicas_FullMethodName:   ordering,
 	api.Checks_CheckRanges_FullMethodName:  inspecting,
 
 	api.Certificates_ListRevocations_FullMethodName:   watching,

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/node/admin"
-	"github.com/tallowmere/waybill/internal/placement/balance"
+	"github.com/tallowmere/waybill/internal/placement/maintenance"
 )
 
 // The probes that count a process's elections, and the leases that it took without a handoff.
@@ -97,8 +97,9 @@ func (inc *incarnation) liveStores() (members int, live map[wire.StoreID]bool) {
 // so that it works when nothing can be read.
 func (inc *incarnation) repairBacklog() (ranges int, bytes uint64) {
 	members, live := inc.liveStores()
+	voters := maintenance.Voters(inc.members)
 	for _, r := range inc.store.Ranges() {
-		if working, _ := admin.LiveVoters(r.Route.Range, live); r.Held && min(working, 1+len(r.Current)) < min(balance.Replicas, members) {
+		if working, _ := admin.LiveVoters(r.Route.Range, live); r.Held && min(working, 1+len(r.Current)) < min(voters.Of(r.Route.Range), members) {
 			_, size := inc.keeper.Usage(r)
 			ranges, bytes = ranges+1, bytes+size
 		}

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// Replicas is how many voters each range should have.
+	// Replicas is how many voters a range should have, unless [Voters] gives it more.
 	Replicas = 3
 
 	// LargeCluster is the most stores on which a split in bulk goes on everywhere at once.
@@ -71,14 +71,22 @@ func LeaseWork(requests, entries float64) float64 { return requests + proposeCos
 // work includes what a store does as a follower, which no lease move takes from it.
 func (s *Store) work() float64 { return LeaseWork(s.Load, s.Proposals) + applyCost*s.Writes }
 
-// Limits says how large a range may be. Stores that differ by less are not worth levelling.
-type Limits struct{ SplitLoad, RangeSize float64 }
+// Limits is what operators have decided for placement.
+type Limits struct {
+	// These say how large a range may be. Stores that differ by less are not worth levelling.
+	SplitLoad, RangeSize float64
+	Voters               Voters
+	// LeaseZones should hold the leases, unless it is empty.
+	LeaseZones []string
+}
 
 type store struct {
 	Store
 	cell *cell
 	// strength is its cores over the mean. Its share of replicas, leases and work is in proportion.
 	strength float64
+	// remote says that it is outside the zones that should hold leases.
+	remote bool
 }
 
 func (s *store) usable() bool        { return s.Live && !s.Gone && !s.Draining }
@@ -116,7 +124,7 @@ type Cluster struct {
 	all    cell
 	byNode map[uint32]*store
 	cells  []*cell
-	// zones is how many zones a range can be spread over.
+	// zones is how many zones a range can be spread over, up to MostReplicas.
 	zones int
 	// cellMean is the mean that every cell would have if they were level.
 	cellMean  float64
@@ -139,7 +147,8 @@ func NewCluster(stores []Store, limits Limits) *Cluster {
 	weighByCores(c.all.stores)
 	c.cells = c.dissolveWeak(fillCells(c.all.stores))
 	c.all.measure()
-	holders := filter(c.all.stores, (*store).takesLeases)
+	c.markRemote()
+	holders := favouredOf(filter(c.all.stores, (*store).takesLeases))
 	c.requests = newScale(holders, workTolerance, limits.SplitLoad/2, func(s *store) (float64, int) { return s.Load, s.Leases })
 	c.work = newScale(holders, workTolerance, 0, func(s *store) (float64, int) { return s.work(), s.Leases })
 	// What is too few requests to be worth a move is so even if they are all writes.
@@ -236,7 +245,7 @@ func vacate(removed []*store, s *store) []*store {
 func (c *Cluster) dissolveWeak(cells []*cell) (sound []*cell) {
 	var spare []*store
 	for _, cell := range cells {
-		if stores, zones := remaining(cell.stores); stores >= minCellSize && zones == c.zones {
+		if stores, zones := remaining(cell.stores); stores >= minCellSize && zones >= min(c.zones, Replicas) {
 			sound = append(sound, cell)
 		} else {
 			spare = append(spare, cell.stores...)
@@ -255,7 +264,7 @@ func (c *Cluster) dissolveWeak(cells []*cell) (sound []*cell) {
 	return sound
 }
 
-// remaining counts the stores that are neither gone nor leaving, and their zones up to Replicas.
+// remaining counts the stores that are neither gone nor leaving, and their zones up to MostReplicas.
 func remaining(stores []*store) (count, zones int) {
 	var distinct []*store
 	for _, s := range stores {
@@ -263,7 +272,7 @@ func remaining(stores []*store) (count, zones int) {
 			continue
 		}
 		count++
-		if len(distinct) < Replicas && inZone(distinct, s.Zone) == 0 {
+		if len(distinct) < MostReplicas && inZone(distinct, s.Zone) == 0 {
 			distinct = append(distinct, s)
 		}
 	}
@@ -297,7 +306,7 @@ func (c *Cluster) find(id wire.StoreID) *store {
 	case s == nil || s.ID < id:
 		return &store{Store: Store{ID: id}, strength: 1}
 	case s.ID > id:
-		return &store{Store: Store{ID: id, Zone: s.Zone, Gone: true}, cell: s.cell, strength: 1}
+		return &store{Store: Store{ID: id, Zone: s.Zone, Gone: true}, cell: s.cell, strength: 1, remote: s.remote}
 	}
 	return s
 }

@@ -29,7 +29,7 @@ func (c *Cluster) Deal(n int, bytes uint64) (homes [][]wire.StoreID) {
 		takers[cell] = filter(cell.stores, takes)
 	}
 	open := filter(c.all.stores, func(s *store) bool { return takes(s) && len(takers[s.cell]) >= Replicas })
-	mayHold := filter(open, (*store).takesLeases)
+	mayHold := favouredOf(filter(open, (*store).takesLeases))
 	if len(open) <= Replicas || len(mayHold) == 0 {
 		return nil
 	}

@@ -83,7 +83,7 @@ func (r *planning) giveReplicas() {
 
 // giveLeases levels leases within this cell.
 func (r *planning) giveLeases() {
-	peers := filter(r.self.cell.stores, (*store).takesLeases)
+	peers := filter(r.self.cell.stores, func(s *store) bool { return s.takesLeases() && s.remote == r.self.remote })
 	leases := func(s *store) int { return s.Leases }
 	l := levelOf(peers, leases)
 	if !l.overfull(r.self.weighed(r.leases)) {

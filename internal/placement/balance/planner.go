@@ -149,6 +149,7 @@ func (p *Planner) Plan(now time.Duration, c *Cluster, ranges []Range, strained b
 	}
 	calm := !strained && r.electing <= 2+r.replicas/50
 	if calm {
+		r.eachHeld(r.returnLease)
 		r.eachHeld(r.tidy)
 	}
 	r.shedWork()

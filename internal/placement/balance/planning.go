@@ -44,6 +44,8 @@ type share struct {
 type candidate struct {
 	Range
 	voters []*store
+	// wanted is how many it should have.
+	wanted int
 	// home is the cell of its newest replica. Adding a replica in another cell thus moves its home,
 	// and whoever holds the range brings the other replicas after.
 	home  *cell
@@ -113,7 +115,7 @@ func (r *planning) consider(own Range, buffer []*store) []*store {
 	if _, resting := r.resting[d.Id]; moving || resting {
 		return buffer
 	}
-	c := candidate{Range: own}
+	c := candidate{Range: own, wanted: r.cluster.Wanted(d)}
 	// An idle store has no busy lease.
 	c.Fresh = c.Fresh && r.self.Load > r.cluster.requests.slack
 	start, newest := len(buffer), uint32(0)

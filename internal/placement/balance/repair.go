@@ -33,7 +33,7 @@ func (p *Planner) HoldsUpDrain(c *Cluster, m Move) bool {
 		slices.ContainsFunc(m.Range.Replicas, func(r *wire.Replica) bool { return r.Store != p.self && c.find(r.Store).takesLeases() })
 }
 
-// handOver gives the lease to another voter: if possible one that has not been slow to take a lease, and then one at home.
+// handOver gives the lease to another voter: if possible one that has not been slow to take a lease, then a favoured one, and then one at home.
 func (r *planning) handOver(c *candidate, why string) {
 	others := filter(c.voters, func(s *store) bool { return s != r.self && s.takesLeases() })
 	if len(others) == 0 && (r.self.Draining || r.self.Slow && !r.self.OnProbation) {
@@ -45,6 +45,7 @@ func (r *planning) handOver(c *candidate, why string) {
 	if prompt := filter(others, func(s *store) bool { return r.now >= r.slowUntil[s.ID] }); len(prompt) > 0 {
 		others = prompt
 	}
+	others = favouredOf(others)
 	if atHome := filter(others, func(s *store) bool { return s.cell == c.home }); len(atHome) > 0 {
 		others = atHome
 	}
@@ -53,7 +54,7 @@ func (r *planning) handOver(c *candidate, why string) {
 	}
 }
 
-// repair brings a range to Replicas voters, none of them gone or leaving.
+// repair brings a range to the voters that it should have, none of them gone or leaving.
 func (r *planning) repair(c *candidate, strained bool) {
 	gone := slices.IndexFunc(c.voters, func(s *store) bool { return s.Gone && s != r.self && !r.awaitsZone(s) })
 	r.hasty = !strained && (gone >= 0 || len(c.voters) < Replicas)
@@ -63,13 +64,13 @@ func (r *planning) repair(c *candidate, strained bool) {
 	}
 	leaving := slices.IndexFunc(c.voters, func(s *store) bool { return s.Leaving && s != r.self })
 	switch {
-	case len(c.voters) > Replicas:
+	case len(c.voters) > c.wanted:
 		r.start(c, Move{Remove: r.leastNeeded(c).ID, Why: "too many replicas"})
 	case gone >= 0:
 		if to := r.bestPlace(c, without(c.voters, c.voters[gone])); to != nil {
 			r.start(c, Move{Add: to.ID, Remove: c.voters[gone].ID, Why: "a replica's store is gone"})
 		}
-	case len(c.voters) < Replicas:
+	case len(c.voters) < c.wanted:
 		if to := r.bestPlace(c, c.voters); to != nil {
 			r.start(c, Move{Add: to.ID, Why: "too few replicas"})
 		}
@@ -180,7 +181,7 @@ func (r *planning) drawLight(stores []*store, count func(*store) int) *store {
 
 // healthy reports whether a range can afford a move that it does not need.
 func (c *candidate) healthy() bool {
-	return len(c.voters) == Replicas && !slices.ContainsFunc(c.voters, func(s *store) bool { return !s.Live || s.Gone || s.Leaving })
+	return len(c.voters) == c.wanted && !slices.ContainsFunc(c.voters, func(s *store) bool { return !s.Live || s.Gone || s.Leaving })
 }
 
 func (c *candidate) atHome() bool {

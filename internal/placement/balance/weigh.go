@@ -93,13 +93,15 @@ func (r *planning) shedWork() {
 		return
 	}
 	r.shedding = true
-	outlets := r.outlets(s, r.workOn)
+	outlets := filter(r.outlets(s, r.workOn), (*store).favoured)
 	for _, c := range r.heaviest(s, (*candidate).leaseWork, (*candidate).lendable) {
 		if !s.over(r.work, r.self.strength, true) {
 			return
 		}
 		lack := func(to *store) float64 { return s.lack(c.leaseWork(), to, r.workOn(to), r.self, r.work) }
-		voters := filter(c.voters, func(to *store) bool { return to != r.self && to.takesLeases() && to.cell == c.home })
+		voters := filter(c.voters, func(to *store) bool {
+			return to != r.self && to.takesLeases() && to.cell == c.home && (to.favoured() || r.self.remote)
+		})
 		if to := draw(r.rand, voters, lack); to != nil {
 			r.start(c, Move{LeaseTo: to.ID, Why: "this node has more than its share of the work"})
 		} else if c.healthy() && c.atHome() {
@@ -118,11 +120,12 @@ func (r *planning) sendAway(c *candidate, outlets []*store, lack func(*store) fl
 	}
 	m := Move{Add: to.ID, LeaseTo: to.ID, Why: "this node and the range's others are all busy"}
 	followers := without(c.voters, r.self)
-	// The zones stay as they are if the replica that makes way is in the new one's zone, or shares its own.
+	// The zones stay as even if the replica that makes way is in the new one's zone, or in one that has more.
 	from := r.leastNeeded(c)
-	if i := slices.IndexFunc(followers, func(s *store) bool { return s.Zone == to.Zone }); i >= 0 && inZone(c.voters, from.Zone) == 1 {
+	uneven := from.Zone != to.Zone && inZone(c.voters, from.Zone) <= inZone(c.voters, to.Zone)
+	if i := slices.IndexFunc(followers, func(s *store) bool { return s.Zone == to.Zone }); i >= 0 && uneven {
 		from = followers[i]
-	} else if r.self.Zone == to.Zone && inZone(c.voters, from.Zone) == 1 {
+	} else if r.self.Zone == to.Zone && uneven {
 		via := r.drawLight(filter(followers, (*store).takesLeases), func(s *store) int { return int(r.workOn(s)) })
 		if via == nil {
 			return

@@ -24,6 +24,17 @@ func (k *Maintainer) Places() splitmerge.Places { return k.Cluster() }
 // Cells numbers each store's cell, from 1.
 func (k *Maintainer) Cells() map[wire.StoreID]uint32 { return k.Cluster().Cells() }
 
+// Voters returns how many voters each range should have. A node that is silent counts until it is decommissioned.
+func Voters(members Members) balance.Voters {
+	policy, staying := members.Policy(), 0
+	for _, m := range members.Everyone() {
+		if policy.OrderFor(wire.NodeOf(m.Store)).GetKind() < wire.Order_DECOMMISSION {
+			staying++
+		}
+	}
+	return balance.VotersOf(policy, staying)
+}
+
 // Room returns a disk's [balance.Store.Room].
 func Room(used, total uint64) float64 {
 	if total == 0 {
@@ -86,7 +97,7 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 	if k.silence.since, k.silence.returning = silent, returning; live <= 1 {
 		k.silence.since, k.silence.returning = nil, nil
 	}
-	limits := balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize)}
+	limits := balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize), Voters: Voters(k.Members), LeaseZones: settings.LeaseZones}
 	if len(awaited) > 0 {
 		cells := balance.NewCluster(stores, limits).Cells()
 		for _, i := range awaited {

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/cluster/member"
-	"github.com/tallowmere/waybill/internal/placement/balance"
 	"github.com/tallowmere/waybill/internal/placement/splitmerge"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
@@ -99,7 +98,7 @@ func (k *Maintainer) steady(d *wire.Descriptor) bool {
 	steady := slices.DeleteFunc(everyone, func(m *wire.Member) bool {
 		return d.ReplicaOn(m.Store) == nil || !k.Members.Live(m.Store) || member.Draining(policy, m) || m.DiskFull || m.Slow
 	})
-	return len(steady) == len(d.Replicas) && len(steady) <= balance.Replicas
+	return len(steady) == len(d.Replicas) && len(steady) <= Voters(k.Members).Of(d)
 }
 
 func (k *Maintainer) gauge(ctx context.Context, r *wire.Route) (*wire.GaugeResponse, error) {

@@ -132,7 +132,7 @@ func (m *mover) runCycle(ctx context.Context) time.Duration {
 			Load: u.load, Writes: u.writes, Bytes: float64(u.bytes), Fresh: u.readings == 0,
 			Young: u.Route == nil || now.Sub(u.shaped) < youngTime || now.Sub(u.grown) < growingTime,
 		})
-		if info.Held && len(info.Route.Range.Replicas) < min(live, balance.Replicas) {
+		if info.Held && len(info.Route.Range.Replicas) < min(live, cluster.Wanted(info.Route.Range)) {
 			next = retryPeriod
 		}
 	}

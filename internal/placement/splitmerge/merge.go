@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 )
 
@@ -15,6 +16,9 @@ func Merge(ctx context.Context, router Router, places Places, bound []byte, allo
 		left, right, err := neighbours(ctx, router, bound)
 		if err != nil || right == nil {
 			return nil, true, err
+		}
+		if l, r := places.Wanted(left.Range), places.Wanted(right.Range); l != r {
+			return nil, true, api.Errorf(api.Code_REFUSED, "range %d is to have %d replicas and range %d is to have %d: see 'waybill replicas list'", left.Range.Id, l, right.Range.Id, r)
 		}
 		return mergeStep(places, left.Range, right), false, allow(left, right)
 	})

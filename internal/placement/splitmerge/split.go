@@ -40,6 +40,9 @@ type Places interface {
 	Open() int
 	// Deal returns the stores of each of n ranges, holder first, so that all get about as many if they have room for the bytes to come.
 	Deal(n int, bytes uint64) [][]wire.StoreID
+	// Wanted is how many voters a range should have, and Widen makes the stores that it was dealt that many.
+	Wanted(*wire.Descriptor) int
+	Widen([]wire.StoreID, *wire.Descriptor) []wire.StoreID
 	// Zone is empty for a store that has none, or is not known.
 	Zone(wire.StoreID) string
 }
@@ -131,17 +134,19 @@ func scatter(ctx context.Context, router Router, places Places, groups [][][]byt
 	g.SetLimit(max(splitsAtOnce, len(homes)/seedsPerStore) / 2)
 	for _, i := range rand.Perm(len(starts)) { // neighbours leave the same stores
 		g.Go(func() error {
+			home := homes[i]
 			return pursue(ctx, router, func() (*wire.Request, bool, error) {
 				r, err := describe(ctx, router, starts[i])
 				if err != nil || !r.Range.Span().Contains(groups[i][len(groups[i])-1]) {
 					return nil, true, err
 				}
-				req, arrived := towards(places, r, homes[i])
+				home = places.Widen(home, r.Range)
+				req, arrived := towards(places, r, home)
 				switch {
 				case !arrived:
 					return req, false, nil
-				case r.Holder != homes[i][0]:
-					return lend(r.Range, homes[i][0]), false, nil
+				case r.Holder != home[0]:
+					return lend(r.Range, home[0]), false, nil
 				}
 				probeScattered.Hit()
 				stalled.Reset(patience)

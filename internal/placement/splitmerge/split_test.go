@@ -26,6 +26,10 @@ func (f *fleet) Open() int { return f.stores }
 
 func (*fleet) Zone(store wire.StoreID) string { return fmt.Sprint(uint64(store) % 3) }
 
+func (*fleet) Wanted(*wire.Descriptor) int { return 3 }
+
+func (*fleet) Widen(dealt []wire.StoreID, _ *wire.Descriptor) []wire.StoreID { return dealt }
+
 func (f *fleet) Deal(n int, _ uint64) (homes [][]wire.StoreID) {
 	for i := range n {
 		homes = append(homes, []wire.StoreID{wire.StoreID(1 + i%f.stores), wire.StoreID(1 + (i+1)%f.stores), wire.StoreID(1 + (i+2)%f.stores)})

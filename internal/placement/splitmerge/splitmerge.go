@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/retry"
-	"github.com/tallowmere/waybill/internal/placement/balance"
 )
 
 const (
@@ -102,12 +101,12 @@ func towards(places Places, r *wire.Route, stores []wire.StoreID) (req *wire.Req
 		absent = []wire.StoreID{learner}
 	}
 	change := &wire.ChangeReplicas{Add: absent[0], Generation: d.Generation}
-	// The caller may stop after any step, so each leaves the range in as many zones as it can.
+	// The caller may stop after any step, so each leaves the range spread over the zones as well as it can.
 	most := 0
 	for _, add := range absent {
 		for _, old := range slices.Backward(d.Replicas) {
-			if zones := zonesAfter(places, d, add, old.Store); zones > most && !slices.Contains(stores, old.Store) && old.Store != r.Holder {
-				change.Add, change.Remove, most = add, old.Store, zones
+			if spread := spreadAfter(places, d, add, old.Store); spread > most && !slices.Contains(stores, old.Store) && old.Store != r.Holder {
+				change.Add, change.Remove, most = add, old.Store, spread
 			}
 		}
 	}
@@ -117,26 +116,30 @@ func towards(places Places, r *wire.Route, stores []wire.StoreID) (req *wire.Req
 		return lend(d, shared), false
 	case change.Add == 0 && change.Remove == 0:
 		return nil, true
-	case change.Add == 0 && len(d.Replicas) <= balance.Replicas:
+	case change.Add == 0 && len(d.Replicas) <= places.Wanted(d):
 		return nil, false // There are too few stores, and the range must keep its replicas.
-	case change.Remove != 0 && shared == 0 && zonesAfter(places, d, change.Add, r.Holder) > most:
+	case change.Remove != 0 && shared == 0 && spreadAfter(places, d, change.Add, r.Holder) > most:
 		return lend(d, change.Remove), false
 	}
 	return &wire.Request{Key: d.Start, ChangeReplicas: change}, false
 }
 
-// zonesAfter counts the zones that a range is in once one store has replaced another.
-func zonesAfter(places Places, d *wire.Descriptor, add, remove wire.StoreID) int {
-	zones := map[string]bool{}
+// spreadAfter rates a range's zones once one store has replaced another: by their number, and then by the replicas outside the fullest.
+func spreadAfter(places Places, d *wire.Descriptor, add, remove wire.StoreID) int {
+	zones := map[string]int{}
 	if add != 0 {
-		zones[places.Zone(add)] = true
+		zones[places.Zone(add)]++
 	}
 	for _, replica := range d.Replicas {
 		if replica.Store != remove {
-			zones[places.Zone(replica.Store)] = true
+			zones[places.Zone(replica.Store)]++
 		}
 	}
-	return len(zones)
+	fullest := 0
+	for _, replicas := range zones {
+		fullest = max(fullest, replicas)
+	}
+	return len(zones)*(len(d.Replicas)+2) - fullest
 }
 
 func lend(d *wire.Descriptor, to wire.StoreID) *wire.Request {
