@@ -45,8 +45,13 @@ func (r *Replica) stretched(usual time.Duration) time.Duration {
 	return min(usual<<min(max(termsWithoutLease-usualTerms, 0), mostDoublings), longest)
 }
 
-// mostExcused is the most lost time by which a leader's start is put off. Like the time for that, it grows if all replicas are late.
-const mostExcused = startTime
+const (
+	// mostExcused limits the lost time by which a leader's start is put off. Like the time for that, it grows if all replicas are late.
+	mostExcused = startTime
+	// startRounds is how many rounds of its loop a leader has however long they take, since a start needs a few. If all stores
+	// are late, one that gave way sooner would only make the next leader repeat its work, and each round longer.
+	startRounds = 4
+)
 
 // Excuse puts the replica's timers off by the time that its loop has lost.
 func (r *Replica) Excuse(lost time.Duration) {
@@ -61,7 +66,7 @@ func (r *Replica) Excuse(lost time.Duration) {
 	if lead := r.lead; lead != nil {
 		putOff(&lead.claims.due, &lead.probes.due, &lead.stall.gained)
 		// A leader that has yet to serve may be the only late one, and keeps the others from electing (L10).
-		if lead.excused += lost; lead.served || lead.excused < r.stretched(mostExcused) {
+		if lead.excused += min(lost, mostExcused/startRounds); lead.served || lead.excused <= r.stretched(mostExcused) {
 			putOff(&lead.deadline)
 		}
 	}

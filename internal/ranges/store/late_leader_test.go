@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,29 @@ func TestLeaderWhoseLoopIsAlwaysLateGivesWay(t *testing.T) {
 		defer c.SetFilter(nil)
 		<-c.Start(1, handOffTo(2))
 		_, err := c.DoWithin(20*time.Second, Put("k", "after"))
+		require.NoError(t, err)
+	})
+}
+
+// One round of the new leader's loop outlasts all the time for a start, and another leader would fare no better.
+func TestLeaderWhoseLoopIsLateHasTheRoundsThatAStartNeeds(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		c.Must(Put("k", "v"))
+		id := c.Route("k").Range.Id
+		var gaveWay atomic.Bool
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if from != 1 && m.Range == id && m.Kind == wire.RangeMessage_RELEASE {
+				gaveWay.Store(true)
+			}
+			if m.Range == id && m.Kind == wire.RangeMessage_CLAIM {
+				time.Sleep(7 * time.Second)
+			}
+			return true
+		})
+		defer c.SetFilter(nil)
+		c.Crash(1)
+		_, err := c.DoWithin(time.Minute, Put("k", "after"))
+		require.False(t, gaveWay.Load(), "a leader stepped down")
 		require.NoError(t, err)
 	})
 }
