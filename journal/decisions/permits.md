@@ -78,6 +78,7 @@ A node that loses leases so four times in 10 s, and twice as often as most peers
 |---|---|
 | [The search of real stores](search.md) | One more ending, in which an ousted holder meets the old disk. With `-search-permits`, all histories of one move have permits, seals included. No loss |
 | Seeds | About 2,500 with permits gave no wrong answer. The first 926 had the two stalls above, and the rest none. All but 60 ran before the last changes to lengths and watches |
+| `TestReadsMissNoWriteWhileHoldersAreOusted` | Short cuts amid clock jumps, lost votes, handoffs, splits, restarts and old disks. 100 seeds, with 521,720 reads, gave no wrong answer. `-permit-seeds` plays more than the default |
 | The fault suite | Two runs of four minutes, with no violation |
 | 14 planted bugs | All caught |
 
@@ -91,3 +92,7 @@ Seals needed no new rule. The follower that takes one checks that it still backs
 - An idle store's first request waits for a round trip, however far its peers are.
 - With five voters, two followers' agreement revokes, though a third may still refuse. The holder then steps down, and an ordinary election follows.
 - A node that returns still makes its peers read its missed entries from their logs, at 50,000 a second. That was not changed.
+- Reading the code raised two doubts about L14. No test has shown either, and neither is ruled out.
+  - In the model, every replica that is vouched for takes on its holder's ceiling. The code uses a claim's ceiling only when it revokes, so a replica on an old disk that is vouched for while its own term is higher neither backs the lease nor notes the ceiling.
+    A wrong answer seems to need five voters, a delayed claim, and a restart, a vouching and an election all within a permit plus the clock offset.
+  - A claim's ceiling is read when the claim is sent. One that arrives after a follower's clean restart misses the permits that the earlier run gave in between. The 1.8 s before that follower may vote seem to cover this, but that is timing, and not the rule.
