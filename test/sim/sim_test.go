@@ -31,7 +31,7 @@ import (
 
 var (
 	oneSeed = flag.Uint64("seed", 0, "run this seed alone, in this process")
-	seeds   = flag.String("seeds", "1-16,1000001-1000008,4000001-4000002", "the first and last seeds to run, each in a process of its own")
+	seeds   = flag.String("seeds", "1-16,1000001-1000008,4000001-4000002,5000001-5000002", "the first and last seeds to run, each in a process of its own")
 	repeat  = flag.Int("repeat", 1, "how often to run each seed")
 	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	keep    = flag.String("keep", "", "a directory for the whole output of each seed that fails")

@@ -16,7 +16,7 @@ import (
 func clusterCommands(a *app) []*cobra.Command {
 	node := &cobra.Command{Use: "node", Short: "Show, drain and remove nodes"}
 	node.AddCommand(nodeListCommand(a), drainCommand(a), undrainCommand(a), decommissionCommand(a), abandonCommand(a))
-	return []*cobra.Command{initCommand(a), statusCommand(a), node, settingsCommand(a), upgradeCommand(a)}
+	return []*cobra.Command{initCommand(a), statusCommand(a), node, settingsCommand(a), replicasCommand(a), upgradeCommand(a)}
 }
 
 func initCommand(a *app) *cobra.Command {
