@@ -39,6 +39,7 @@ That is 11% more, at a rate so low that much of it is fixed cost, and with mostl
 
 In simulated time, each of the 36 pairs of nine nodes died in turn under 300 transactions a second. None failed. Before polls were withdrawn, a pair's longest took from 23 ms to 1.6 s.
 
+Just over 1,000 seeds from 5,000,001 on passed, and none failed. The first 600 ran before polls were withdrawn. A seed took 12 to 14 s of CPU.
 
 ## Not built
 
