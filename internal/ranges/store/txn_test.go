@@ -174,17 +174,25 @@ func TestPartAndItsOutcomeOutlastTheirReplicas(t *testing.T) {
 	}
 }
 
-// X2: a part that has waited out a failover is not given its whole time again.
+// X2: a part that has waited under an earlier holder is not given its whole time again.
 func TestInheritedPartIsSettledByItsAge(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
-		newCrossing(c)
-		c.Crash(1)
-		c.Route("a")
-		c.Route("m")
-		served := time.Now()
-		require.Empty(t, Value(c.Must(Get("m", 0))))
-		require.Less(t, time.Since(served), 100*time.Millisecond)
-	})
+	for name, inherit := range map[string]func(*Cluster){
+		"after a failover": func(c *Cluster) { c.Crash(1) },
+		// The anchor keeps its holder, so only the part's age can have it barred.
+		"after a transfer": func(c *Cluster) { time.Sleep(time.Second); c.Transfer("m", 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(c *Cluster) {
+				newCrossing(c)
+				inherit(c)
+				c.Route("a")
+				c.Route("m")
+				served := time.Now()
+				require.Empty(t, Value(c.Must(Get("m", 0))))
+				require.Less(t, time.Since(served), 100*time.Millisecond)
+			})
+		})
+	}
 }
 
 // X4: a call under a caller's own ID can be barred for good, without using the ID up.
