@@ -9,7 +9,7 @@ It was a delay, and gave no wrong answer.
 
 - Time is counted in looks, four a second, so a paused process sees one look and no fault. A busy disk has none while each read ends in time.
 - A node without leases reads little and would look well. So the fault outlasts the read by 10 s, which doubles with each relapse up to 5 minutes.
-- A range's own loop reads at a split, and for a follower that is behind, and then can hand no lease on. So after 6 s the node lets its leases lapse, as for a flush that is stuck (L2).
+- A range's own loop reads a large prepared part that comes with a lease (before bug 2370, also at a split), and for a follower that is behind, and then can hand no lease on. So after 6 s the node lets its leases lapse, as for a flush that is stuck (L2).
   It does so only while each of its ranges has two other voters that take leases. Otherwise one bad read would take away ranges that it can still serve.
 
 The store is never given up for this. With the first case on real processes, one get took 5.1 s and the next ones did not wait. `status` was healthy again 10 s after the delay ended. A pause of 8 s gave no fault.

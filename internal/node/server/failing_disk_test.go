@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -119,15 +120,28 @@ func TestNodeWhoseReadsHangIsReported(t *testing.T) {
 	d.awaitProblem("Node 1's disk has a fault")
 }
 
-// A split reads on the range's own loop, which then can hand no lease on.
+// leavePart prepares a write of so many bytes, for a transaction that never goes on.
+func (c cluster) leavePart(name string, bytes int) {
+	c.t.Helper()
+	at, now := keys.User([]byte(name)), uint64(time.Now().UnixNano())
+	_, err := c.KV(1).Router().Do(c.ctx, &wire.Request{Key: at, Prepare: &wire.Prepare{
+		Id:      &wire.TxnID{Anchor: at, Born: now, Nonce: 1},
+		Attempt: &wire.Attempt{Nonce: 1, Born: now, Priority: now},
+		Txn:     &wire.Txn{Writes: []*wire.Write{{Key: at, Value: noise(bytes)}}},
+	}})
+	require.NoError(c.t, err)
+}
+
+// A new holder reads a large prepared part on the range's own loop, which then can hand no lease on.
 func TestHolderWhoseLoopHangsInAReadLeavesItsRange(t *testing.T) {
 	d := startFailing(t, 3, hang, func(op errorfs.Op) bool {
-		return op.Kind == errorfs.OpFileReadAt && strings.Contains(string(debug.Stack()), "openRight")
+		return op.Kind == errorfs.OpFileReadAt && strings.Contains(string(debug.Stack()), "loadParts")
 	})
+	eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte(key), 2)) })
+	d.leavePart("part", 64<<10)
 	d.fill(4 << 20)
-	eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte(key), 1)) })
 	d.on.Store(true)
-	go func() { _ = d.db.Split(d.ctx, []byte("k3")) }()
+	go func() { _ = d.db.TransferLease(d.ctx, []byte(key), 1) }()
 	d.awaitProblem("a read has waited for the disk")
 	d.put("during")
 
