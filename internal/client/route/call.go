@@ -364,6 +364,9 @@ func (c *call) silentFor(h hop) wire.StoreID {
 	if h.forward || h.store == holder {
 		return 0
 	}
+	if c.prior != 0 && h.store != c.prior {
+		return c.prior
+	}
 	if holder != 0 && c.missesHolder(c.router.reachable) {
 		c.missed = holder
 	}

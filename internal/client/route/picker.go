@@ -26,6 +26,9 @@ type picker struct {
 	forwarded bool
 	lost      int  // passes in a row in which no store knew the range
 	disowned  bool // in this pass, the holder has said that nobody holds the range
+	// prior is the earlier holder that the route's holder has named in this pass. The order of its handoff has not
+	// arrived, and never will if it is cut off. So it is asked last, and is the one that the others may have to replace.
+	prior wire.StoreID
 	// queued says that the holder kept the call for as long as it keeps any, and named itself. The call may
 	// have a place in a lock's queue there, which stalls if its turn comes while it is away.
 	queued bool
@@ -54,11 +57,18 @@ func (c *picker) next(reachable func(wire.StoreID) bool) (hop, bool) {
 	replicas := c.route.Range.Replicas
 	for i := range replicas {
 		store := replicas[(c.first+c.pass+i)%len(replicas)].Store
-		if !slices.Contains(c.asked, store) && reachable(store) {
+		if store != c.prior && c.mayAsk(store, reachable) {
 			return hop{store: store}, true
 		}
 	}
+	if c.prior != 0 && c.mayAsk(c.prior, reachable) {
+		return hop{store: c.prior}, true
+	}
 	return hop{forward: true}, c.informant == 0 && !c.forwarded
+}
+
+func (c *picker) mayAsk(store wire.StoreID, reachable func(wire.StoreID) bool) bool {
+	return !slices.Contains(c.asked, store) && reachable(store)
 }
 
 func (c *picker) hasHolder(reachable func(wire.StoreID) bool) bool {
@@ -92,6 +102,11 @@ func (c *picker) redirected(h hop, heard *wire.Route) {
 	if wasHolder && heard.GetHolder() == 0 {
 		c.disowned = true
 	}
+	if wasHolder && heard != nil && heard.Range.Id == c.route.Range.Id && heard.Term < c.route.Term && c.route.Range.ReplicaOn(heard.Holder) != nil {
+		c.prior = heard.Holder
+	} else if c.prior != 0 && heard.GetHolder() == c.route.Holder {
+		c.asked = append(c.asked, c.prior) // The lease has arrived since, and the prior holder would only keep the call.
+	}
 	c.queued = !h.forward && heard.GetHolder() == h.store && c.route.Holder == h.store
 }
 
@@ -100,7 +115,7 @@ func (c *picker) hear(heard *wire.Route) {
 	known := c.route
 	c.route = newest(known, heard)
 	if c.route.Range.Generation > known.Range.Generation || c.route.Term > known.Term || known.Holder == 0 && c.route.Holder != 0 {
-		c.asked, c.disowned = c.asked[:0], false
+		c.asked, c.disowned, c.prior = c.asked[:0], false, 0
 	}
 }
 
@@ -114,7 +129,7 @@ func (c *picker) endPass() (lookUp bool) {
 		c.pass, c.queued = 0, false // so that the pause is the shortest
 	}
 	c.pass++
-	c.asked, c.informant, c.forwarded, c.disowned = c.asked[:0], 0, false, false
+	c.asked, c.informant, c.forwarded, c.disowned, c.prior = c.asked[:0], 0, false, false, 0
 	return c.lost > 0 && c.lost <= lostLookups || c.pass%refreshPasses == 0
 }
 
