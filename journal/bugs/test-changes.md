@@ -91,8 +91,9 @@ Another model, which wrote none of these changes, read every changed line of the
 | `IndexFollowsRacingMoves`, of a recipe that left the manual | `OneOfRacingTrucksGetsAPlate`, of the new one |
 | `UnknownFormatVersionIsRefused`; `RangeWithLiveRowsTakesABlockLittleByLittle`; `FollowerAnswersWithoutTheHolder` | Version 6; rows as large as the new step; twice H4's new time. The assertions are the same |
 | The control half of `ReadsDoNotWaitForAKilledOrPausedHolder` | It turns `quick_failover` off too, and still requires the long wait |
+| `HolderWhoseLoopHangsInAReadLeavesItsRange`, whose split no longer reads on the loop | A new holder's read of a large part hangs there instead, with the same assertions. It no longer has a holder that was already serving |
 | The search ends a history at its first loss | The test has failed by then |
 | Planted bugs of L2, H1, A4, R2, R6 and X3, whose text moved | The same edits. That of R6 was run again |
 
-`CallsThatWaitForCreditFollowTheLease`, the fault suite's slice and the models of `lsm` and `mvcc` became stricter.
-Four tests lost the mark of a known issue with their limits unchanged, and one new test has it (bug 2540). `guarantees.md` has no new assumption.
+`CallsThatWaitForCreditFollowTheLease`, `InheritedPartIsSettledByItsAge`, the fault suite's slice and the models of `lsm` and `mvcc` became stricter.
+Four tests lost the mark of a known issue with their limits unchanged, and two new tests have it: Arrow's lists, and a failover beside a starved node. `guarantees.md` has no new assumption.

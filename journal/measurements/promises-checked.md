@@ -1,104 +1,95 @@
 # The promises, checked afresh
 
 Tests grow beside the code, and so can share its blind spots. So a model that wrote none of the product's code took the promises from the brief and the manual, and judged them from outside, with every node its own process.
-[Earlier checks](promises-checked-earlier.md) have their own runs and findings.
+This check aims at permits, hedged reads, separate runs, backup format 5 and indexes. [Earlier checks](promises-checked-earlier.md) have their own runs and findings.
 
-**No run lost an acknowledged write or gave a wrong answer.** One promise of time was [missed](#what-failed), by a known issue. This check is narrower than the one before: it ran none of that one's scenes, so much is [not judged](#not-judged).
+**No run lost an acknowledged write or gave a wrong answer.** One sound request was [called invalid](../bugs/2560-late-end-called-invalid.md), which is fixed. The machine was too busy to judge any promise of time.
 
 ## How they were judged
 
 | By | Means |
 |---|---|
-| Record | Every call of every client, with its start, end and answer, checked against a replay of the commits. Six nodes in three zones, with TLS and wall clocks 200 ms apart, meet 40 kinds of fault and bursts of 100 to 180 lease moves a second, beside imports, backups, restores, feeds and a standby. The recorder calls only public interfaces, and is not part of the project |
-| Switch | At the end of a record, a new standby takes over by `--switch` while clients write to both clusters, and a node of either is killed |
+| Record | Every call of every client, with its start, end and answer, checked against a replay of the commits and against real time. Six nodes in three zones, with TLS and wall clocks 200 ms apart, are killed, paused, cut off and put back, beside lease moves, imports, backups, restores and feeds. The recorder calls only public interfaces, and is not part of the project |
 | Suite | [The fault suite](../../docs/testing.md#faults-on-real-processes) |
+| Seeds | [The simulator](../../docs/simulator.md), on 2,050 new seeds, of which 1,000 have short pauses |
 
-"Held" means in [those runs](#every-run). It says nothing of situations that they do not reach. Bugs 2300 to 2305 were found by aimed scenes and by reading, and none by these runs.
+"Held" means in [those runs](#every-run). It says nothing of situations that they do not reach.
 
 ## Verdicts
 
-P1 to P11 are [the guarantees](../../docs/guarantees.md). A star marks what is new or changed since 7f87533c.
+P1 to P12 are [the guarantees](../../docs/guarantees.md). A star marks what is new or changed since the last check.
 
 | | Promise | Verdict | By, and what was left out |
 |---|---|---|---|
-| P1 | A write survives crashes, of a minority or of all nodes | Held | Record, suite. Not a loss of power |
-| P2 | Transactions are serializable whatever the clocks say, and each run sees one state | Held | Record, suite |
-| P2 | Only `Update` reads early, and nothing leaves it too soon | Held | Record. Only one early sum of adds had to be traced |
-| P2 | `Update` neither deadlocks nor starves | **Broken** in time | Record: every call ended, but [some after 5 s](#what-failed) in a healthy cluster |
-| P3 | No write lands beneath a read, the past never changes, and `history` is kept | Held | Record, suite; also across stops of all nodes |
-| P3* | A transaction, a snapshot and a stamp fail after a stop of all nodes, as does a feed from a time. None fails so without one | Held | Record, in Go and HTTP. Not with disks put back, nor in another cluster |
-| P4 | A commit applies once, its outcome can be learned, and a failed call has applied nothing; own IDs, also after a restore; scans | Held | Record, suite |
-| P4 | Feeds, parts and cursors give each version once, and cursors pass a stop of all nodes | Held | Record, suite |
-| P5 | Reads, `now` and a backup's end are fresh | Held | Record, suite. One machine's monotonic clocks have one rate |
-| P5* | No read goes back behind another client's, with or without `hedged_reads` | Held | Record, suite. Three records had that setting on, and sent 26,500 hedges |
-| P6 | An import, purge, replacement or revert is whole or absent, and an aborted one is in no read, feed or restore | Held | Record, suite, demo, ledger |
-| P6* | An undecided import fails after a stop of all nodes, and for that reason at no other time | Held | Record. Not the abort whose disks are put back |
-| P7 | Restores and queries of a backup are exact at every covered time, through compactions, joins and expiries | Held | Record, suite, demo, ledger |
+| P1 | A write survives crashes, of a minority or of all nodes | Held | Record, suite, seeds. Not a loss of power |
+| P2* | Transactions are serializable, and no row or add is lost or repeated, while leases are ousted and handed off | Held | Record, suite, seeds |
+| P2 | Only `Update` reads early, and nothing leaves it too soon | Held | Record |
+| P2 | `Update` neither deadlocks nor starves | **Broken** in time, by a [known issue](../../docs/known-issues.md) | Every call ended. The slowest, on several hot keys, waited 14 s in a healthy cluster |
+| P3* | No write lands beneath a read, an ousted holder's too, and the past never changes | Held | Record, suite, seeds |
+| P4 | A commit applies once, its outcome can be learned, and a failed call has applied nothing; own IDs; scans; feeds and cursors | Held | Record, suite, seeds |
+| P5* | Reads are fresh, and none goes back behind another client's, whether a follower or a holder answers | Held | Record, in Go, Python, HTTP with `waybill-any-time`, and the stream; also while both settings go off and on. One machine's monotonic clocks have one rate |
+| P6* | An import is whole or absent, and an aborted one is in no read, feed, copy or restore, though it lay in a separate run | Held | Record, suite, seeds |
+| P7* | Restores and queries of a backup are exact at every covered time, also where sheets are copied | Held | Record: at commits and just below, at links' ends, inside joined links, and from full backups taken amid imports |
 | P7 | A chain is never continued over lost history | Held | Suite, by `disks-back` |
-| P8 | A partition, a damaged chain or an interrupted job or scan gives no partial answer | Held | Record, suite |
-| P8* | Nodes that are cut off with a minority of the members stop serving | Held | Record: they served nothing from 16 s on, and some calls before |
-| P9 | An empty, damaged or old disk costs no write | Held | Record, suite |
-| P9 | A crash beside a stopped or long dead node goes on within 5 s. Otherwise the range waits, `status` names the node, and `abandon` goes on | Held | Record, a few times each: 3.44 s at worst |
-| P10 | The old rate returns after faults, and memory is bounded | Held | Suite. Not after overload |
+| P8 | A partition, a damaged chain, or an interrupted job or scan gives no partial answer | Held | Record, suite |
+| P9 | An empty, damaged or old disk costs no write | Held | Record, suite, seeds, and the search with `-search-permits` |
+| P10 | The old rate returns after faults, and memory is bounded | Held | Suite, with three minutes in place of 5 s |
 | P11 | A standby shows only its primary's states, and is promoted exactly | Held | Record, by `--drill` |
-| P11* | A plain promotion is refused beside a live primary. A drill leaves that alone. A switch loses nothing, and the fence outlasts a restart | Held | Record, switch. Not a lost primary |
-| Recovery | A lost holder's ranges serve within 3 s. Health returns, and jobs end | Held | Record, suite: 2.59 s at worst, with about 100 ranges |
-| Upgrades* | From 7f87533c a node at a time, and back until `upgrade finish`, loses nothing | Held | One record, with faults among nodes of both releases. Only the new client |
-| Clients | Exit codes; HTTP, gRPC and the batched stream; counters and counts; authors; dry runs change nothing | Held | Record |
+| P12* | A lookup equals a filtered scan, is fresh, and keeps a field unique | Held | Record, in Go, beside imports, aborts, purges, reverts, replacements, a drop and a restore of all keys. Not on a standby |
+| Recovery | Health returns, and jobs end | Held, but for [one seed](#what-failed) with two bad replicas of a range, and one void record | Record, suite, seeds |
+| Upgrades* | From 7f87533c a node at a time, back, forward again and `upgrade finish` lose nothing | Held | Two records, with faults between the steps. The second has the old command, and ended before the finish |
+| Clients | Exit codes and errors; HTTP, gRPC and the stream; counts; authors | **Broken** by bug 2560, now fixed | Record |
 
 ### Not judged
 
-- **New:** `recover` with `--lost-are-off`; revocation at cut-off nodes; `--ids`; pipes and key templates; names for several nodes; locked buckets; deletions that wait after a stop; the times that a restored cluster refuses; the thin clients' stamps; the 30 minutes for a silent node; long reads and the check of room; the speed of hedged and cold reads.
-- **As before:** a loss of power; overload and full disks beyond the suite's faults; exports among millions of tombstones; seven days of held history; Amazon's S3; the runbook; roles, encryption and revocation; purge schedules; placement and slow nodes; events, the console and metrics; Python, Java and TypeScript; earlier releases' stores and chains; every size and speed.
+- **Time:** failovers within 3 s, or in 0.1 s with permits; the 5 s of P9; every size and speed.
+- **New:** Java's and TypeScript's hedges; Parquet, sinks and locked buckets; callers' rates and priorities; `lease_zones`; five replicas with old disks; direct reads; the Helm chart; weekly merges.
+- **Judged by the last check, and not again:** the refusals by stamps, the members' lease, and a standby's switch and fence.
+- **As before:** `recover`; a loss of power; overload; exports among millions of tombstones; seven days of held history; Amazon's S3; the runbook; roles, encryption and revocation; purge schedules; placement; events and the console; earlier releases' stores and chains.
 
-The project's own tests cover most of these. The [known issues](../../docs/known-issues.md) break promises of time and progress in scenes that were not run here.
+The project's own tests cover most of these. The simulator's seeds never copy a sheet.
 
-## The recorder's changed rules
+## What the recorder gained
 
-| Rule | Change |
+| | |
 |---|---|
-| Order of reads | It now learns from absences, transactions and reads of named times, and from one key of a commit for all. `test/history` has it as `read-order` |
-| Stops of all nodes | Feeds from times and reads of the past are `unproven`, so they are still compared. Other clients keep a time, a stamp, a transaction or a held import, which must fail after such a stop and only then |
-| The members' lease | A new fault outlasts it. Those nodes must stop serving, and may hang up on their clients |
-| Short faults | One node or two pause for 5 to 165 ms, again and again, which excuses no failed call |
-| Early sums | The snapshot must lie below each add that is used, and have nothing that was sent later |
-| Early failures | A flipped bit excuses them only if the node took a new life, and a queue only within 60 ms of the deadline |
-| Reverts | One of over 4 MiB is never read early. One of over 20,000 rows may answer writes with `span_busy`, as the manual says: **that is looser than before** |
+| Short faults | The holder of a hot key or an import, or two nodes, pause or are cut off for 20 to 300 ms, again and again. Cuts go one way or both. Some come with lease moves or a kill |
+| Order of reads | No read of the present shows an older state than one that had returned before it began. One key of a commit counts for all |
+| Sheets | Only a restore under the backup's own keys copies them. So a second cluster gets one after the other, amid its own kills, pauses, splits and merges, and is scanned each time |
+| Tighter rules | An early sum's snapshot lies below each add that is used. A queue excuses a failure only within 60 ms of the deadline. A revert of over 4 MiB is never read early. **Still loose:** a flipped bit excuses its node's early failures even without a new life |
 
-The checker caught all 85 corruptions for which the first record had a call, eleven of them new. Four written records test the last three rows' stricter parts.
-It can still miss a bug: at e205ba09, a hedged `GetMany` of an idle range could fail with `not_covered`. Seed 7916 passed over that, and 76a84f36 fixes it.
+It caught all 80 corruptions of one record. It also failed a build whose holders serve without permits, with nine violations in 40 s.
 
 ## Every run
 
-Each had four cores of a shared 32-core virtual machine, for nodes and clients together. Other work ran there at a lower priority. The host stole under 1% wherever that was noted, which is all but the first row. No run was repeated.
+All shared a 32-core virtual machine whose load average was 80 to 350, and whose host stole 3 to 4% where that was noted. So waits were only measured. No record was repeated.
+"Small" is a build with write buffers of 1 MiB and tables from 4 KiB on, with 5 s of history. The counts are from the nodes' metrics, and include the second cluster of a run with sheets.
 
-| Run | Commit | Calls | Faults | Cores idle | Result |
-|---|---|---|---|---|---|
-| Suite, seed 7901, `--wide`, 4 min | c68d2b73 | 292,925 | 87 | | Passed; failovers took up to 2.41 s |
-| `demo` | 520c23f1 | | 2 | 53% | Passed, with 7 restores |
-| `workload ledger`, 3 nodes, 20 s | 520c23f1 | | 2 | 3% | No violation, with 7 restores. It missed its limits of latency |
-| Record, seed 7911 | 520c23f1 | 84,435 | 12 | 23% | **Failed** by two mistakes of the checker |
-| Record, seed 7912 | Two | 404,797 | 31 | 12% | **Void** |
-| Record, seed 7913, hedged | cbe80e9b | 145,472 | 21 | 21% | Passed |
-| Record, seed 7914, hedged | cbe80e9b | 342,385 | 37 | 7% | **Failed** on time, and by one outdated rule |
-| Suite, seed 7902, `--harsh`, 3 min | cbe80e9b | 332,207 | 68 | 9% | Passed; 1.84 s |
-| Record, seed 7915, from 7f87533c, clocks alike | 2ff965a2 | 203,709 | 29 | 6% | **Failed** by a refusal that the manual states |
-| Suite, seed 7903, `blink` and `kill-all`, half hedged | 00cffe2e | 102,957 | 10 | 5% | Passed |
-| Record, seed 7916, hedged, 5 s of history | e205ba09 | 156,008 | 17 | 8% | **Failed** on time |
-| Record, seed 7918, default settings | fcdabc8f | 258,139 | 29 | 5% | **Failed** on time. This is the last commit that was checked |
+| Record | Commit | Calls | Hedges answered | Backings revoked | Separate tables; drops | Sheets copied | Result |
+|---|---|---|---|---|---|---|---|
+| 7922, short faults | 6212067a | 73,524 | 35,797 | 1,534 | 51; 26 | | Passed |
+| 7923, small | 6212067a | 143,464 | 19,995 | 858 | 1,123; 425 | | **Failed** by bug 2560 |
+| 7924, upgrade, clocks alike | 6212067a | 228,988 | 26,339 | 2,218 | 142; 73 | | **Failed** by a mistake of the recorder |
+| 7925, sheets | 6212067a | 134,063 | 40,508 | 1,915 | 132; 66 | 13,113 | Passed |
+| 7926, small, sheets | d54cda43 | | | | | | **Void** |
+| 7929, small, sheets, settings off and on | ce7559fe | 149,095 | 23,412 | 2,338 | 1,498; 586 | 840 | Passed |
+| 7930, long faults | ce7559fe | 192,331 | 35,458 | 1,279 | 74; 35 | | **Failed** by a mistake of the recorder |
+| 7931, upgrade, clocks alike | 17cf6974 | 128,145 | | | | | Passed |
+| 7932, short faults, sheets | 597b12e9 | 96,919 | 17,085 | 2,111 | 102; 48 | 11,247 | Passed. This is the last commit that was checked |
+| 7933, five replicas set and unset | 597b12e9 | 111,652 | 24,363 | 4,330 | 181; 123 | | Passed |
 
-The suite ran with `--failover-limit 0`, which only measures. Each record from 7913 on ended with a switch. Each took 2.9 to 4.7 s, and lost none of 1,240 to 2,794 commits.
+| Other runs | Commit | Result |
+|---|---|---|
+| Suite, seed 7921, `--wide --harsh`, 4 min | 6212067a | Passed: 282,841 calls, 89 faults |
+| Suite, seed 7928, `--wide --continuous`, 17 kinds of fault, 4 min | d54cda43 | Passed: 209,735 calls, 122 faults |
+| 1,000 seeds: 79001-79300, 1079001-1079150, 3079001-3079050, 4079001-4079500 | 6212067a | Passed. Backings were revoked in 900, and separate runs dropped in 304 |
+| 1,050 seeds: 80001-80300, 1080001-1080150, 2080001-2080050, 3080001-3080050, 4080001-4080500 | ce7559fe | **One failed.** Backings were revoked in 935, and separate runs dropped in 319 |
 
 ### What failed
 
 | Run | What happened |
 |---|---|
-| 7914, 7916, 7918 | 48 callers each locked one of four keys and wrote three. Some waited up to 6.6 s, where the recorder allows 5. That is the known issue of transactions that meet in several hot ranges. In three such bursts 7f87533c made 82 to 94 commits, with waits of up to 5.7 s, and e205ba09 made 67 to 73, with up to 5.2 s. That is one run each of seed 7917, cut off after 36 s, on full cores, and only the second program had the overlay that skews clocks, so it neither shows nor excludes a slowdown |
-| 7911 | 156 calls ended early at nodes that had lost the members' lease, which hang up as the manual says. Two imports were rightly refused a time from before a stop |
-| 7914 | 14 writes met `span_busy` during large reverts |
-| 7915 | 70 HTTP reads sent a stamp to a node of 7f87533c, which refuses that field |
-| 7912 | The server's file was replaced by mistake, so restarted nodes ran cbe80e9b beside 520c23f1. A field of the manifest had changed its type between those two unreleased commits, and each took the other's links for damaged. One full backup then raced a link that it could not read, and wrongly told the cluster that writes were lost. No read or restore was wrong, but backups, feeds and outcomes were refused. One `Update` also waited 5.4 s |
-
-## Found on the way
-
-A stop of all nodes now holds collection back for a day. So the suite's rounds with 10 s of history collected nothing after their first `kill-all`, and tested less than before. The suite now sets `ages_confirmed`. The simulator's seeds with a short history do not.
+| Seed 1080002 | One range stayed unhealthy for a minute. Its first replica had a bad block, the simulator ordered a new copy for the second, and the third was behind the cut log. So none could send a copy until the bad block was taken away. That is two bad replicas, which the assumptions leave out. The record was right, and the simulator is unchanged |
+| 7924 | 254 HTTP feeds sent `unproven` to a node of 7f87533c, which refuses that field. No other rule failed |
+| 7930 | A held import failed after a stop of all nodes, as the manual says. The recorder expected another code. No other rule failed |
+| 7926 | After a partition, the nodes lost touch with each other for good, and the recorder ran out of file descriptors, so nothing was checked. Its proxies searched all nodes' descriptors for each new connection, and probably starved. That is not proved. It did not recur in 7929, with the same proxies and such partitions |
