@@ -16,8 +16,11 @@ func TestTransactionFromDuringARestoreHasAKnownOutcome(t *testing.T) {
 	end := c.backUp().End
 	c.Restart(0) // Its disk may have gone back, so the backup may have commits that it does not know.
 	reading := c.gate(1, func(call blobtest.Call) bool {
+		if call.Op != blobtest.OpGetRange {
+			return false // After a restart, a write waits for the look for a fence, which may be this very call.
+		}
 		_, err := c.db.Put(t.Context(), []byte("k/000"), nil)
-		return call.Op == blobtest.OpGetRange && errors.Is(err, waybill.ErrSpanBusy)
+		return errors.Is(err, waybill.ErrSpanBusy)
 	})
 	job, err := c.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: end, Span: new(waybill.Prefix("k/")), ReplaceSpan: true})
 	require.NoError(t, err)
