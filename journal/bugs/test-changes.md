@@ -97,3 +97,10 @@ Another model, which wrote none of these changes, read every changed line of the
 
 `CallsThatWaitForCreditFollowTheLease`, `InheritedPartIsSettledByItsAge`, the fault suite's slice and the models of `lsm` and `mvcc` became stricter.
 Four tests lost the mark of a known issue with their limits unchanged, and two new tests have it: Arrow's lists, and a failover beside a starved node. `guarantees.md` has no new assumption.
+
+### Two later changes, read by a second model but not run
+
+| Test | Verdict |
+|---|---|
+| `TransactionFromDuringARestoreHasAKnownOutcome` (31076a5a) writes only inside ranged reads, not inside every blob call | As strict: only a ranged read could match before, and the assertions are the same. After a restart writes wait for the look for a fence, which lists and gets but reads no range. The hook's write inside that look ignored the look's deadline, so each waited for the other. An S3 store that hangs is given up after 3 s (`callWithin`), and writes go on. Nodes reach no other kind of store |
+| `PartsOnOneKeyAreWrittenInCommitOrder` (17cf6974) makes the write that carries the resolution | Stricter. The assertions are the same, and it still looks before the holder asks at 30 ms. With X9's planted bug the second part is now written by then, which fails the test |
