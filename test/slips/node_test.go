@@ -1,6 +1,7 @@
 package slips
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -68,6 +69,16 @@ func oldDiskMounted(r *run) {
 	r.swap(n.Store, old)
 	r.start(n)
 	require.NoError(r.t, n.AwaitReady(r.ctx))
+	r.await("status")
+	// Its replicas may have been rebuilt elsewhere. If no range needed it, the wrong disk would rightly get a new life and replicas.
+	r.until("the two nodes share a range again", func() bool {
+		for _, to := range r.lost[:2] {
+			r.try("range", "transfer-lease", "a", "--to", fmt.Sprint(to.ID), "--timeout", "20s")
+		}
+		var shared struct{ Replicas []int }
+		printed, _ := r.try("range", "list", "--from", "a", "--to", "a0", "--json")
+		return json.Unmarshal([]byte(printed), &shared) == nil && slices.Contains(shared.Replicas, r.lost[0].ID) && slices.Contains(shared.Replicas, n.ID)
+	})
 	r.await("status")
 	r.startOnWrongDisk(old)
 }
