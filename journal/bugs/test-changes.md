@@ -104,3 +104,6 @@ Four tests lost the mark of a known issue with their limits unchanged, and two n
 |---|---|
 | `TransactionFromDuringARestoreHasAKnownOutcome` (31076a5a) writes only inside ranged reads, not inside every blob call | As strict: only a ranged read could match before, and the assertions are the same. After a restart writes wait for the look for a fence, which lists and gets but reads no range. The hook's write inside that look ignored the look's deadline, so each waited for the other. An S3 store that hangs is given up after 3 s (`callWithin`), and writes go on. Nodes reach no other kind of store |
 | `PartsOnOneKeyAreWrittenInCommitOrder` (17cf6974) makes the write that carries the resolution | Stricter. The assertions are the same, and it still looks before the holder asks at 30 ms. With X9's planted bug the second part is now written by then, which fails the test |
+
+The slip `old disk mounted` failed in about one run of eight on a busy machine. The node's replicas had been rebuilt elsewhere, so no range needed its disk, and the wrong one rightly got a new life.
+Replicas moved there, and the test then threw that disk away too. It now has the two nodes share a range first. Another model found no assertion weaker and no fault of the product, but an old disk that shares no range is no longer played.

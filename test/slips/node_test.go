@@ -75,11 +75,11 @@ func oldDiskMounted(r *run) {
 		for _, to := range r.lost[:2] {
 			r.try("range", "transfer-lease", "a", "--to", fmt.Sprint(to.ID), "--timeout", "20s")
 		}
+		r.await("status")
 		var shared struct{ Replicas []int }
 		printed, _ := r.try("range", "list", "--from", "a", "--to", "a0", "--json")
 		return json.Unmarshal([]byte(printed), &shared) == nil && slices.Contains(shared.Replicas, r.lost[0].ID) && slices.Contains(shared.Replicas, n.ID)
 	})
-	r.await("status")
 	r.startOnWrongDisk(old)
 }
 
