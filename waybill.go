@@ -70,7 +70,7 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) O
 }
 
 // WithTLS protects every connection with TLS, and gives the caller its certificate's role. It is off because it needs
-// certificates. Use it whenever the nodes have them. Its cost is in docs/security.md. See journal/decisions/frames.md.
+// certificates. Use it whenever the nodes have them. Its cost is in docs/tasks/secure.md. See journal/decisions/frames.md.
 func WithTLS(config *tls.Config) Option { return func(o *options) { o.rpc.TLS = config } }
 
 // LoadCerts returns the settings for [WithTLS] from a directory made by "waybill cert create". The files

@@ -1,6 +1,6 @@
-# Draws the plot of docs/performance.md. Run it in this directory: gnuplot latency.gnuplot
+# Draws the plot of journal/measurements/earlier-figures.md. Run it in this directory: gnuplot latency.gnuplot
 set terminal svg size 1100,460 font "sans-serif,13" background "white"
-set output "../docs/latency.svg"
+set output "../journal/measurements/latency.svg"
 low(c) = column(c) < column(c+1) ? (column(c) < column(c+2) ? column(c) : column(c+2)) : (column(c+1) < column(c+2) ? column(c+1) : column(c+2))
 high(c) = column(c) > column(c+1) ? (column(c) > column(c+2) ? column(c) : column(c+2)) : (column(c+1) > column(c+2) ? column(c+1) : column(c+2))
 median(c) = column(c) + column(c+1) + column(c+2) - low(c) - high(c)

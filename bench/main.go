@@ -1,7 +1,7 @@
 // Command bench measures Waybill against its targets, in turn with PostgreSQL and etcd on the same
 // cores. It needs Linux and about 32 GiB of memory.
 //
-// docs/performance.md has the commands and the figures.
+// docs/reference/performance.md has the commands and the figures.
 package main
 
 import (

@@ -1,7 +1,7 @@
 # One word for one thing
 
 A model that was new to the project met words with up to five meanings, and others that said nothing. Older files of this journal still use them.
-[The glossary](../docs/glossary.md) has the terms that stayed.
+[The glossary](../docs/reference/glossary.md) has the terms that stayed.
 
 Where users see a word, in a command, a JSON field or a format, that meaning kept it, and the others had to move. Plain English
 stayed too: callers still take turns at a lock, and a request still makes a round trip.
@@ -15,7 +15,7 @@ stayed too: callers still take turns at a lock, and a request still makes a roun
 | Part | Only a transaction's. An import has *partitions* |
 | Life | Only the number of a node's store. One run of a store is an *incarnation* |
 | Ledger | Only the workload. Imports' outcomes are in the *import status table* |
-| Main job | The [ledger workload](../docs/workload.md) with lease moves, imports, backups and faults all running |
+| Main job | The [ledger workload](../internal/programs/workload/README.md) with lease moves, imports, backups and faults all running |
 | Seal | Only the agreement to keep an absent store out. A backup's file is *wrapped*; a chain whose signing key is lost is *keyless*; a standby's time is *complete* |
 | Replay | In the manual, only a transaction's. A standby *mirrors* versions |
 | Clear | Only to remove rows. A party to a seal *endorses* the other's restart |

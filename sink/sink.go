@@ -1,5 +1,5 @@
 // Package sink sends a Waybill change feed on to Kafka or a webhook, and resumes by itself. It is apart from the
-// client so that other programs need not link a Kafka client. docs/sinks.md says what receivers get.
+// client so that other programs need not link a Kafka client. docs/tasks/sinks.md says what receivers get.
 package sink
 
 import (

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: api/chainpb/chain.proto
 
-// The messages that a backup stores. docs/backup-format.md describes the files that hold them.
+// The messages that a backup stores. docs/reference/backup-format.md describes the files that hold them.
 // Every key and bound starts with the byte 4, which tags users' keys; the byte 5 alone ends them.
 // A backup also has, under the byte 3, the outcomes under callers' own transaction IDs.
 
@@ -664,7 +664,7 @@ func (x *RunEnd) GetPosition() uint64 {
 	return 0
 }
 
-// Fingerprint sums up a set of rows, as docs/fingerprint.md defines.
+// Fingerprint sums up a set of rows, as docs/reference/fingerprint.md defines.
 type Fingerprint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`

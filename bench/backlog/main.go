@@ -1,7 +1,7 @@
 // Command backlog measures how a program that uses the Go client gets over a pause, or over more requests than its
 // cores can run. It uses only the public package, and one run tries one thing, since a backlog leaves its mark on a process.
 //
-// docs/overload.md says what to expect.
+// internal/base/admission/README.md says what to expect.
 package main
 
 import (

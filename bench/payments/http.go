@@ -52,7 +52,7 @@ func postJSON(ctx context.Context, node, path string, body object) (a answer, _ 
 	return a, errors.New(a.Error.Message)
 }
 
-// httpTransfer follows docs/api.md, under "Interactive transactions".
+// httpTransfer follows docs/reference/api.md, under "Interactive transactions".
 type httpTransfer struct {
 	transfer
 	node string

@@ -1,4 +1,4 @@
-// Command patterns runs the examples of docs/patterns.md. It writes and deletes keys, so give it a cluster
+// Command patterns runs the examples of docs/tasks/patterns.md. It writes and deletes keys, so give it a cluster
 // from `waybill dev`.
 package main
 

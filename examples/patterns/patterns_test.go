@@ -110,7 +110,7 @@ func TestRacingWorkersHandleEachItemOnce(t *testing.T) {
 }
 
 func TestThePageShowsThisCode(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/patterns.md")
+	manual, err := os.ReadFile("../../docs/tasks/patterns.md")
 	require.NoError(t, err)
 	files, err := filepath.Glob("*.go")
 	require.NoError(t, err)

@@ -27,7 +27,7 @@ The test needs 70% of the old prompt calls. Eight runs on two cores gave 85 to 1
 
 On two cores the clients share the nodes' CPU. While all nodes are away, the 200 handles take 1 to 1.5 cores for their waiting calls and their searches for holders, about twice what they take when served.
 So the nodes served again 2.5 to 5.5 s after their start, in the six runs that timed that, where they took 3 s on cores of their own. That leaves a backlog of up to 9 s at 60% load, which is often still there when the test judges.
-Every eighth turn then goes to the oldest call, so about seven in eight of the new ones are prompt. That is the 85%, and it is [as designed](../../docs/overload.md#calls-without-credit). Hardly any are timely meanwhile.
+Every eighth turn then goes to the oldest call, so about seven in eight of the new ones are prompt. That is the 85%, and it is [as designed](../../internal/base/admission/README.md#calls-without-credit). Hardly any are timely meanwhile.
 
 It falls below that only if the cluster cannot carry its usual load, as when the machine grows busier. Nothing was changed. One thing has become easier, though: the 5 s count from when all nodes are ready,
 and since [bug 6](006-false-health.md) that waits until they have caught up. On two cores that was up to 3.4 s after they served.

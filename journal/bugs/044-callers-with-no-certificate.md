@@ -10,4 +10,4 @@ strangers keep out the probes, which have no certificate either.
 
 **Test.** `test/guards/stranger_test.go`, on nodes under a cap of 1 GiB.
 
-**Cost.** Requests past the limits in `docs/security.md` are refused, as are compressed ones. A flood of strangers can close an honest handshake, which is tried again.
+**Cost.** Requests past the limits in `docs/tasks/secure.md` are refused, as are compressed ones. A flood of strangers can close an honest handshake, which is tried again.

@@ -5,7 +5,7 @@
 **Cause.** A finding was only a row for `status`. Neither the replica nor its leader heard of it.
 
 **Fix.** The comparison tells the store, which keeps the keys in its log. A replica with any of them hands its lease on, says so in each backing, campaigns last, and steps down once if it is elected.
-[The manual](../../docs/integrity.md#comparing-replicas) lists what can still be served wrongly.
+[The manual](../../docs/reference/cluster.md#comparing-replicas) lists what can still be served wrongly.
 
 **Not chosen.** None of these was built.
 

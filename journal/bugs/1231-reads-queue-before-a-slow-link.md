@@ -4,7 +4,7 @@
 
 **Likely cause, not confirmed.** A longer round trip needs more credit for the same rate, and transactions that have begun go before new reads.
 
-**Open,** as a [known issue](../../docs/known-issues.md).
+**Open,** as a [known issue](../../docs/reference/known-issues.md).
 
 **Tests.** In the simulator, one handle sends a node 5,000 requests a second for 1.5 s, 30% of them transactions. `TestReadsAmongTransactionsTakeFewRoundTripsOverASlowLink` is expected to fail:
 in 30 runs its slowest read took 0.63 to 1.25 s, against a limit of 0.25. Without the delay, in `TestReadsAmongTransactionsAreQuickOverAQuickLink`, it takes 5 ms.

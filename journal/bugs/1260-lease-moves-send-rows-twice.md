@@ -25,7 +25,7 @@ But it allows 12 MB of sorted rows, where the node mostly takes 3.7. To correct 
 
 **Cost.** Only the link's time: no row is lost or stored twice. A node fetches six blocks at once, so it wastes at most 24 MiB of them each time that it gives its leases away.
 
-**Fix, in part.** A node gives up a block once another has the lease, and looks in its log again after the wait. The rest is a [known issue](../../docs/known-issues.md).
+**Fix, in part.** A node gives up a block once another has the lease, and looks in its log again after the wait. The rest is a [known issue](../../docs/reference/known-issues.md).
 With these changes none of 162 runs failed, and the worst received 1.40 times the estimate, against 1.67 without them and a limit of 1.5. But they save only a third of the waste in the first column, 9.5 MB against 14.2,
 since most of a block has come when the lease leaves. To fetch blocks one after another over a slow link should save more, and was not tried.
 

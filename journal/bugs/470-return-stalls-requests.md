@@ -59,7 +59,7 @@ ten times a second, and had 40 ticks, for as long as the returned store's queue 
 
 | Longest wait after the return, 11,100 ranges, s | Before (6752aa18) | After (e2e4f9f9) |
 |---|---|---|
-| [The drill](../../docs/testing.md#drills) on 12 quiet cores | 0.2, 0.3, 0.3 | 0.2, 0.3, 0.3 |
+| [The drill](../../test/README.md#drills) on 12 quiet cores | 0.2, 0.3, 0.3 | 0.2, 0.3, 0.3 |
 | On 4 | 1.0, 0.7, 1.3 | 0.4, 0.7, 0.6 |
 | On 4 of a machine with a load average of 90 to 130, before repeats took turns | 19.5 | 0.5 |
 

@@ -9,4 +9,4 @@
 | `span_busy` at any time after a replacement's abort | Not once the abort of a held one has succeeded | `TestReplacementThatWasAbortedMakesNoKeyBusy` |
 | The same after one failed with `conflict` | Not once that call has returned | `TestReplacementThatFailedForAConflictMakesNoKeyBusy` |
 
-**Left.** A discarded replay may have one early read among several, since [the manual](../../docs/client.md) says so. `span_busy` is still allowed after a replacement that failed in another way, because its job may outlast such a call.
+**Left.** A discarded replay may have one early read among several, since [the manual](../../docs/reference/go.md) says so. `span_busy` is still allowed after a replacement that failed in another way, because its job may outlast such a call.

@@ -6,4 +6,4 @@
 
 **Fix.** `TestATerabyteOfTablesNeedsUnderSixGigabytesOfMemory` has the 6 GB again. It adds the indexes and filters of tiers that are as large as they get, and finds 4.6 GB. The limit on the lowest level stays.
 
-**Limit.** It gives all tiers the largest blocks, where the small ones have smaller blocks and so larger indexes. The [model of a whole store](../../docs/storage-format.md#a-node-of-1-tb) needs 7.5 GB to meet all its targets.
+**Limit.** It gives all tiers the largest blocks, where the small ones have smaller blocks and so larger indexes. The [model of a whole store](../../internal/storage/lsm/FORMAT.md#a-node-of-1-tb) needs 7.5 GB to meet all its targets.

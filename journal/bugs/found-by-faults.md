@@ -1,6 +1,6 @@
 # Bugs found by faults on real processes
 
-The suite is `go run ./test/faults`; [docs/testing.md](../../docs/testing.md) describes it. The checker was
+The suite is `go run ./test/faults`; [test/README.md](../../test/README.md) describes it. The checker was
 written from the promises and the user docs, before reading the product's code.
 
 ## Bugs in the product

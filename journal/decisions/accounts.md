@@ -14,7 +14,7 @@ and two of them were made by earlier fixes.
 | Charge everything to the budget | Answers that nobody reads would hold up all new work, and a call that holds budget would wait for more. Not built |
 | Charge the connection | Chosen. It is the only thing that gRPC lets go of, so it is the only thing whose closing surely frees memory |
 
-[The manual](../../docs/connections.md) has the rules. The reasons for them:
+[The manual](../../internal/network/account/README.md) has the rules. The reasons for them:
 
 - **A standing goes by what is called, and not by the role.** Without TLS every caller has every role, and many programs are given an administrator's certificate.
 - **Calls and answers have separate rooms,** since a call keeps what it holds while it waits for room for its answer.

@@ -25,7 +25,7 @@ A log entry holds the name once for all its writes.
 | Without TLS | Nothing | There is no name |
 
 The aim was under 2% of the ledger workload. That keeps 6.5 cores busy with 14,000 transactions a second, so 2% is 9.3 µs for each. Runs in turn differ by more than that.
-So three clusters ran at once, with transactions alone; [the manual](../../docs/security.md#authors) has the method. These are the nodes' µs for a transaction.
+So three clusters ran at once, with transactions alone; [the manual](../../docs/tasks/secure.md#authors) has the method. These are the nodes' µs for a transaction.
 
 | Run | No name | No name | A name of 15 bytes | Less the mean of the others |
 |---|---|---|---|---|

@@ -8,7 +8,7 @@
 | The cluster's certificates | Nodes and commands already have them, with roles and reloading | Other S3 tools need a client certificate |
 
 Certificates were chosen. The server has a role of its own, because a node's certificate on the machine with the backups
-would let that machine read and change the live cluster. Its cost is part of the figures in [security](../../docs/security.md).
+would let that machine read and change the live cluster. Its cost is part of the figures in [security](../../docs/tasks/secure.md).
 
 ## Syncing without a lock
 

@@ -12,7 +12,7 @@ Transactions that met in many ranges [made twenty attempts each](../bugs/911-man
 | Let older attempts abort younger ones | Not built. The younger already give way, and it is they that lose so often |
 | Pause for longer after each loss | Not built. The oldest would pause longest |
 | A queue in each coordinator | Not built. It would help three nodes, and not a hundred |
-| **Keep a place in line in every range, and prepare when all are first** | Built. The [architecture](../../docs/architecture.md#who-waits-for-whom) has the rule |
+| **Keep a place in line in every range, and prepare when all are first** | Built. The [architecture](../../internal/ranges/txn/doc.go) has the rule |
 
 A booking is an entry in the holder's table of waiters, which outlasts its call. It stores nothing, and no commit relies on it.
 

@@ -44,6 +44,6 @@ So resuming costs what is left, and a part costs the nodes most of what the whol
 
 A bare time is now refused only for a loss that the cluster knows of. Two cases remain, both with tests that are expected to fail:
 
-- A cursor does not say which stores shared a range. One old disk and one that is gone therefore count as a loss, unless the record shows that the first was made whole before the second went. That is a [known issue](../../docs/known-issues.md).
+- A cursor does not say which stores shared a range. One old disk and one that is gone therefore count as a loss, unless the record shows that the first was made whole before the second went. That is a [known issue](../../docs/reference/known-issues.md).
 - A store that is gone can answer nothing. If all that went back are gone without a record, that looks like three nodes which were replaced in turn.
   Refusing both would end consumers after ordinary replacements, to guard against three old disks at once. So that case falls under the guarantees' assumption of one.

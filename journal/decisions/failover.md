@@ -101,7 +101,7 @@ A failover takes 9 messages and no node. Any refusal, and a campaign that has fa
 
 | Longest wait after the loss, s | Before (6752aa18) | After (e2e4f9f9) |
 |---|---|---|
-| [The drill](../../docs/testing.md#drills) with 2,000 probes a second, on 12 cores of a quiet machine | 1.9, 2.0, 1.8 | 1.8, 1.9, 1.9 |
+| [The drill](../../test/README.md#drills) with 2,000 probes a second, on 12 cores of a quiet machine | 1.9, 2.0, 1.8 | 1.8, 1.9, 1.9 |
 | On 4 | 3.1, 2.1, 6.6 | 1.9, 2.0, 2.0 |
 | With 1,000, on 4 cores of a machine with a load average of about 100 | 12.7 | 4.2 |
 

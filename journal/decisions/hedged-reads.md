@@ -3,7 +3,7 @@
 ## The problem
 
 A dead or frozen holder kept every read of its ranges waiting: for the freeze, or for the 1.8 s of its followers' promise. Through a kill and a pause on 12 nodes, reads had a p99.9 of 1,737 ms.
-[The rules](slow-machines.md) were searched in a model first. This entry has what building them added. They are H1 to H6 of [the architecture](../../docs/architecture.md#hedged-reads).
+[The rules](slow-machines.md) were searched in a model first. This entry has what building them added. They are H1 to H6 of [the architecture](../../internal/ranges/replica/doc.go).
 
 ## Results
 
@@ -21,7 +21,7 @@ A dead or frozen holder kept every read of its ranges waiting: for the freeze, o
 The second and third rows led to the change under "When a read is late". When calm, a request took 434 and 428 µs of the nodes, and 134 and 152 µs of the client.
 Two more pairs, on six nodes of an overloaded machine, had 371 and 389, and 394 and 405 µs of the nodes, and 144 and 148, and 157 and 160 of the client. Their p99 was 6.7 and 8.3, and 6.0 and 7.0 ms.
 
-The last version, `92e6258e`, then ran in turn with `7f87533c`, whose nodes had the new client. [The manual](../../docs/performance.md#slow-and-dead-machines) has the medians. These are the three runs, as reads' p99 / p99.9 in ms.
+The last version, `92e6258e`, then ran in turn with `7f87533c`, whose nodes had the new client. [The manual](../../docs/reference/performance.md#slow-and-dead-machines) has the medians. These are the three runs, as reads' p99 / p99.9 in ms.
 
 | Phase | `7f87533c` | With hedges |
 |---|---|---|

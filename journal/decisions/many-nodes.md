@@ -9,7 +9,7 @@ Unless they say otherwise, the figures are from one 32-core EPYC virtual machine
 
 ## Packets
 
-[The scale page](../../docs/scale.md#what-a-request-costs) has the counts. The target of 70% is **missed**, and no change here brought it nearer.
+[The scale page](../../test/scale/README.md#what-a-request-costs) has the counts. The target of 70% is **missed**, and no change here brought it nearer.
 
 Six nodes on one core go from 1.9 packets a request to 0.33 as their load grows sixteenfold, on the same CPU. That is all that their top rate is: full packets.
 A sixth of a core sends about 2,700 packets a second. Twelve clients, in rounds of 4 ms, need 3,000 answers a second from each node before any packet has two calls.
@@ -48,7 +48,7 @@ The delay of 2 ms has run only on a busy shared machine. With it, 12 nodes passe
 ### The question for real machines
 
 **With a core or more for each node and a real network card, do 120 nodes at 14,400 requests a second each cost under 1.4 times what six do?** One machine cannot give them that load, and loopback has
-no interrupts. Run `count` with `--endpoints` at both sizes, and then [`rehearse`](../../docs/scale.md#rehearsing-a-fleet). If the answer is no, count packets by the table above: gateways mend its third row, and teams its second.
+no interrupts. Run `count` with `--endpoints` at both sizes, and then [`rehearse`](../../test/scale/README.md#rehearsing-a-fleet). If the answer is no, count packets by the table above: gateways mend its third row, and teams its second.
 
 ## The status
 

@@ -1,6 +1,6 @@
 # Overload
 
-[The manual](../../docs/overload.md) has today's rules. This is why credit replaced ten separate mechanisms, and then
+[The manual](../../internal/base/admission/README.md) has today's rules. This is why credit replaced ten separate mechanisms, and then
 [what had been learned from those](#before-credit).
 
 ## The collapse

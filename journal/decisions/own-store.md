@@ -11,7 +11,7 @@ cost about 55 µs, spread over iterator set-up, the skip list, and each level's 
 - **Pebble with current rows in a key space of their own** (`3f81988`, removed by `6afe325`). Each write also sets its key there, and a deletion removes it. It is
   right only for what the benchmark does, so its costs are a floor. Each replica builds the current rows of an import or snapshot for itself,
   which a finished version could do more cheaply.
-- **A tree of our own** (`f5748e3`, `02e6801`), which [the manual](../../docs/storage-format.md) describes.
+- **A tree of our own** (`f5748e3`, `02e6801`), which [the manual](../../internal/storage/lsm/FORMAT.md) describes.
 
 `go test ./internal/storage/mvcc -run - -bench . -benchtime 1x`, with no cgo, as released: 500,000 shipments (3 M rows), a cache of 48 MiB, then
 700,000 posts. Three alternating runs on an 8-core AMD EPYC virtual machine that ran nothing else. Figures are the process's CPU, with the compactions

@@ -3,7 +3,7 @@
 ## The problem
 
 A killed, paused or cut-off holder stopped its ranges' writes for the 1.8 s of its followers' support. Through a kill and a pause on 12 nodes, transactions had a p99.9 of 1,720 ms, against a target of 100.
-[The rules](slow-machines.md#permits) were searched in a model first. They are L11 to L14 of [the architecture](../../docs/architecture.md#leases). This entry has what building them added, and [another](leaving-a-silent-node.md) has the callers' side.
+[The rules](slow-machines.md#permits) were searched in a model first. They are L11 to L14 of [the architecture](../../internal/ranges/lease/doc.go). This entry has what building them added, and [another](leaving-a-silent-node.md) has the callers' side.
 
 ## Results
 
@@ -58,7 +58,7 @@ No safety rests on this, only calm.
 | A voter watches its candidate | If that freezes too, the range waits 360 ms |
 | A voter that could report only its support's ceiling refuses | A freeze of 100 ms would become a wait of 1.8 s for the floor |
 
-A node that loses leases so four times in 10 s, and twice as often as most peers, [counts as slow](../../docs/placement.md). Its probation doubles each time.
+A node that loses leases so four times in 10 s, and twice as often as most peers, [counts as slow](../../internal/placement/README.md). Its probation doubles each time.
 
 ## What went wrong
 

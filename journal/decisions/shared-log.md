@@ -1,7 +1,7 @@
 # The shared log
 
 A node has 1,500 Raft groups, and an average one writes five times a second. Only a log shared by all
-of them can spread the cost of a sync. The format is in `docs/log-format.md`.
+of them can spread the cost of a sync. The format is in `internal/storage/raftlog/FORMAT.md`.
 
 Figures come from `go test -bench . ./internal/storage/raftlog` on a 32-core Xeon virtual machine with ext4,
 at a load average near 29 from other work. Entries hold 300 bytes and go round 1,500 groups.

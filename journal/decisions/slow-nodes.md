@@ -57,7 +57,7 @@ A p99 is the median second of five, for reads and transactions.
 The last row misses the aim of 1.5 times the earlier p99. It was 1.9 ms from 5 to 10 s, so the machine's other work may be the cause. Slow reads have no drill, and are tested only on the rule itself and with reads that hang.
 
 Once more on three far busier cores, the ratios from 15 to 20 s were 0.8 and 0.8 for `slow-writes`, 0.7 and 0.7 for `slow-link`, and 2.2 and 2.7 for `slow-cpu`, which had been 0.8 and 1.0 five seconds earlier.
-On a quiet machine [the aim is met](../../docs/testing.md#drills) for both. The build before [repeats took turns](../bugs/470-return-stalls-requests.md) met it there too, with ratios of up to 1.4, so the misses were the crowded machine's.
+On a quiet machine [the aim is met](../../test/README.md#drills) for both. The build before [repeats took turns](../bugs/470-return-stalls-requests.md) met it there too, with ratios of up to 1.4, so the misses were the crowded machine's.
 
 **A flapping node's ten seconds count from its relapse.** One freeze is an ordinary failure, and the next may be a minute off. Frozen for 3 s in each 12, a node was named and had no leases 4.4 and 5.0 s after its second freeze began,
 or 16.4 and 17.0 s after its first. Those two each held requests for 1.8 s, and later ones for no more than 41 ms.

@@ -44,6 +44,6 @@ Three nodes on one core that were offered 300,000 a second through `DB.Go` left 
 
 ## What it costs
 
-A long stall can now leave five times as many goroutines, and [Go's collector visits them ever after](../../docs/workload.md). So can a lasting overload of a single node.
+A long stall can now leave five times as many goroutines, and [Go's collector visits them ever after](../../internal/programs/workload/README.md). So can a lasting overload of a single node.
 Once `Go` has had to wait, as after a pause of the program itself, it gets no more spare places until it has caught up.
 The price of the accounting for a call that is served at once was not measured.

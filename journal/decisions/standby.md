@@ -3,7 +3,7 @@
 ## The problem
 
 A lost cluster cost ten seconds of commits, and then a restore: about 100 minutes at 40 TB, by estimate. Only a second cluster that has the data
-already can serve in seconds. [The manual](../../docs/standby.md) has what was built, and [the architecture](../../docs/architecture.md#standbys) its rules.
+already can serve in seconds. [The manual](../../docs/tasks/standby.md) has what was built, and [the architecture](../../internal/jobs/restore/doc.go) its rules.
 
 ## Options
 
@@ -79,7 +79,7 @@ Each look for a link still reads all manifests of the chain, of which there are 
 
 ## Figures
 
-[The manual](../../docs/performance.md#standby) has the method. The two kinds of run took turns. "Before" is the greatest lag during the first load and the loading of the ledger.
+[The manual](../../docs/reference/performance.md#standby) has the method. The two kinds of run took turns. "Before" is the greatest lag during the first load and the loading of the ledger.
 "Wait" is how long the virtual machine's cores waited for their host, in all: it disturbed the first run and the last.
 
 | Run | Seed | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | The primary's p99: reads, transactions, ms | Wait, s |

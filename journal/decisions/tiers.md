@@ -14,7 +14,7 @@ These are the blocks' bytes on days 3 to 6, at a scale of 1,024, without the fil
 | Four | 1.2; 2.3 | 4.1 to 7.3 | 3.9 to 5.5 | 13.3 to 15.3 | 5 to 15 |
 | Six | The same | 3.5 to 4.6 | The same | 11.0 to 13.5 | 11 to 19 |
 
-We took five. With the filters, at a scale of 256, day 3 then gave 14.3 where the levels gave 24.8. [The manual](../../docs/storage-format.md#a-node-of-1-tb) has the later days.
+We took five. With the filters, at a scale of 256, day 3 then gave 14.3 where the levels gave 24.8. [The manual](../../internal/storage/lsm/FORMAT.md#a-node-of-1-tb) has the later days.
 
 | What it costs elsewhere | Levels | Tiers |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 The [check of old disks](liveness.md#old-disks) asks a peer whether it remembers more than the disk holds. That finds most old disks, and cannot
 be made to find all: a peer that was down or cut off heard nothing, a peer that crashes forgets its last 250 ms, and nobody hears a leader's last sync.
-So safety must not rest on it. The rule that is in force is R6, argued in [architecture.md](../../docs/architecture.md#old-disks).
+So safety must not rest on it. The rule that is in force is R6, argued in [architecture.md](../../internal/ranges/lease/doc.go).
 
 ## The options
 

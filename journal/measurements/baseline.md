@@ -2,7 +2,7 @@
 
 The commit tagged `baseline`, `d91752a4bbd940dac8f555d11c0f3002bc696176`, is the first that runs the
 whole main job. Nothing in it was tuned. Later figures are compared with it in
-[docs/performance.md](../../docs/performance.md).
+[docs/reference/performance.md](../../docs/reference/performance.md).
 
 All runs were on 32-core AMD EPYC virtual machines that ran nothing else, with three nodes on cores
 0–11 and the load on the others. No run had a wrong answer.

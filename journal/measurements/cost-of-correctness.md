@@ -1,7 +1,7 @@
 # What the fixes since the second release cost
 
 `6de72b7` and `b6ffa1c` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. The commands are those of
-[machine size](../../docs/performance.md#machine-size) and of [the hot key](../../docs/performance.md), without its peers. Each cell has the runs in order.
+[machine size](../../docs/reference/performance.md#machine-size) and of [the hot key](../../docs/reference/performance.md), without its peers. Each cell has the runs in order.
 A few small fixes came after `b6ffa1c`, and were not timed. No run had a wrong answer or a failed request.
 
 | Machine size, 240,000 requests a second | `6de72b7` | `b6ffa1c` |

@@ -4,7 +4,7 @@ That release's directory and replication were of another design, so these say li
 
 ## Scale
 
-These are single runs of [the scale test's](../../docs/scale.md) first two commands, on one 32-core EPYC virtual machine. The 120 nodes had their stores in memory (`--dir` on tmpfs), so syncs cost nothing.
+These are single runs of [the scale test's](../../test/scale/README.md) first two commands, on one 32-core EPYC virtual machine. The 120 nodes had their stores in memory (`--dir` on tmpfs), so syncs cost nothing.
 The 30 had theirs on disk.
 
 | | Target | 30 nodes, 15,000 ranges | 120 nodes, 60,000 ranges |

@@ -3,7 +3,7 @@
 These runs are of the last release; [the whole main job](fleet-main-job.md) came later. `bench/fleet` has the reports. All are single runs. No more than 35 machines of the 42 that the target needs could be had,
 and for most of the time 19, so the problems were found on 11 servers. The runs on 18, 24 and 120 nodes had the server of `d5b34c8`, and those on 6 and 11 in the tables below one of at most 19 commits earlier.
 
-The [machines](../../docs/fleet.md#machines) had 8 cores. A lone node had `--cache 6GiB`, and `ledger` stands for `waybill workload ledger --ranges 60000 --load-by-import --lease-moves 500`, with one handle in each process.
+The [machines](../../docs/reference/fleet.md#machines) had 8 cores. A lone node had `--cache 6GiB`, and `ledger` stands for `waybill workload ledger --ranges 60000 --load-by-import --lease-moves 500`, with one handle in each process.
 
 ## Traffic
 
@@ -72,7 +72,7 @@ The six nodes ran two to a machine in the same way, with an eighth of the shipme
 At 600,000 the machines took in 90,000 to 110,000 TCP segments a second, the tunnel's own included. None took much more in any run, so packets are the limit here. A node sends to its eleven peers at each beat,
 and to any other node for a commit across ranges.
 
-Clients call each holder directly unless nodes are crowded, and then use [relays](../../docs/routing.md#relays). The 96 handles were too slow for that, at 400 calls a second for each cell. Among 48 nodes and 98 handles,
+Clients call each holder directly unless nodes are crowded, and then use [relays](../../internal/client/route/README.md#relays). The 96 handles were too slow for that, at 400 calls a second for each cell. Among 48 nodes and 98 handles,
 relays carried 690,000 requests/s with no failure, where direct calls and the echo both fell behind. With 14 handles they nearly doubled the reads' p99. [Relays](../decisions/relays.md#when-each-wins) has the comparison.
 
 ## Faults

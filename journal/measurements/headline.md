@@ -1,6 +1,6 @@
 # Every run behind the headline
 
-[Performance](../../docs/performance.md#machine-size) has the commands. Each series had a fresh 32-core AMD EPYC virtual machine, and ran in the order shown, with no warm-up.
+[Performance](../../docs/reference/performance.md#machine-size) has the commands. Each series had a fresh 32-core AMD EPYC virtual machine, and ran in the order shown, with no warm-up.
 "Wait" is how many seconds its processors waited for the host's during the run, and during what followed it on the same commit: the restores, `bench hot`, and peer size after the last.
 "Failed" includes the seconds around the faults. No run that ended had a wrong answer; those that timed out never reached their final scan.
 

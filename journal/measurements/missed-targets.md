@@ -1,6 +1,6 @@
 # Targets that are still missed
 
-[Performance](../../docs/performance.md) has the figures, and [the headline's runs](headline.md) those of later commits. For this page, machine size and handoffs were measured at `5847c9d`; peer size and the lone client at `5da74b7`;
+[Performance](../../docs/reference/performance.md) has the figures, and [the headline's runs](headline.md) those of later commits. For this page, machine size and handoffs were measured at `5847c9d`; peer size and the lone client at `5da74b7`;
 bulk work at `b975ff6`. "The last release" there is `a1325de`: `e96c8f4` with its folders moved and the new workload. The baseline was not run again.
 
 | Target | Built so far | What limits it now |

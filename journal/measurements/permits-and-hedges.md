@@ -1,6 +1,6 @@
 # Permits and hedged reads together
 
-Both are on by default. These runs took turns with `7f87533c` on 32-core virtual machines that ran nothing else, but whose hosts were busy. The commands are [the manual's](../../docs/performance.md).
+Both are on by default. These runs took turns with `7f87533c` on 32-core virtual machines that ran nothing else, but whose hosts were busy. The commands are [the manual's](../../docs/reference/performance.md).
 No run that ended had a wrong answer. Rows are in the order of the runs, and times in ms.
 
 ## The main job
@@ -75,7 +75,7 @@ When calm, nodes take 25% more CPU. Permits alone [had cost 5%](../decisions/per
 ### Machine size
 
 The rows take 1.65 GB before compression, three times the nodes' caches and write buffers together. The caches are not the default ones.
-Sixteen client programs send the load. The two versions took turns on one machine. Protocol 5's programs bound their calls in flight [by `DB.Go` alone](../../docs/workload.md).
+Sixteen client programs send the load. The two versions took turns on one machine. Protocol 5's programs bound their calls in flight [by `DB.Go` alone](../../internal/programs/workload/README.md).
 
 ```sh
 taskset -c 12-31 ./waybill workload ledger --nodes 3 --node-cpus 0-11 --shipments 1500000 --ranges 1500 \
@@ -123,7 +123,7 @@ bench slow --cache 64MiB --handles 48 --duration 30s calm kill+pause one noisy+f
 ```
 
 Twelve nodes in three zones serve 6,000 requests/s of the ledger mix, while 48 leases move a second. Figures are in milliseconds, and no second is left out.
-These runs had [hedged reads](../../docs/client.md#slow-nodes), but no `quick_failover`.
+These runs had [hedged reads](../../docs/reference/go.md#slow-nodes), but no `quick_failover`.
 
 | While | Measure | Target | Protocol 7, with hedged reads | Protocol 6 |
 |---|---|---|---|---|
@@ -136,4 +136,4 @@ These runs had [hedged reads](../../docs/client.md#slow-nodes), but no `quick_fa
 | | Transactions' p99 | 37 | 38 (38–324) | 37 (37–38) |
 | Nothing happens | Reads' p99 | | 1.9 (1.8–2.0) | 2.1 (1.8–175) |
 
-The machine's host took nine cores during the runs that gave 106, 324 and 175. At [machine size](../../docs/performance.md#machine-size), one run with `quick_failover` and no hedges had a p99 of 9.9 ms for reads and 42.5 for transactions, with no second left out.
+The machine's host took nine cores during the runs that gave 106, 324 and 175. At [machine size](../../docs/reference/performance.md#machine-size), one run with `quick_failover` and no hedges had a p99 of 9.9 ms for reads and 42.5 for transactions, with no second left out.

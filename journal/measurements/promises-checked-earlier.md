@@ -7,7 +7,7 @@ and `docs/` alone, without reading the product's code. It says what judges each 
 
 ## What a record of clients' calls judges
 
-Names are [the checker's](../../docs/testing.md#the-checker). Those in bold, and the calls in bold, were added for this list.
+Names are [the checker's](../../test/README.md#the-checker). Those in bold, and the calls in bold, were added for this list.
 
 | Promise | Judged by |
 |---|---|
@@ -41,7 +41,7 @@ Names are [the checker's](../../docs/testing.md#the-checker). Those in bold, and
 
 | Promise | Why no record does | Tests |
 |---|---|---|
-| A damaged or gapped chain fails explicitly | No fault harms a backup's files, so that `damaged` stays a violation | `archive`, `restore`, under [P8](../../docs/guarantees.md#p8-no-partial-answers) |
+| A damaged or gapped chain fails explicitly | No fault harms a backup's files, so that `damaged` stays a violation | `archive`, `restore`, under [P8](../../docs/reference/guarantees.md#p8-no-partial-answers) |
 | A chain holds history for seven days; a held import aborts after one | Runs last minutes | `test/ageing`, new, through the public client |
 | Outcomes last an hour, and then an ID is too old | The same | `store`: `RetryTooOldToBeRecognisedIsRefused` |
 | Monotonic clocks may differ by 2% | One machine has one rate | `liveness`: `RandomFaults`, at up to 1.8% |
@@ -49,7 +49,7 @@ Names are [the checker's](../../docs/testing.md#the-checker). Those in bold, and
 | Schedules | A record must know each link | `restore`: `ScheduleMakesEachBackupOnceAndRenewsItsChain` |
 | A rolling restart fails no request; the runbook's steps work; `recover` | Other faults would excuse a failure, and `recover` may lose writes | `test/e2e`, `rescue` |
 | File formats, exit codes, TLS and roles, secrecy of backups, the TypeScript client | They are not about the state of keys | `importer`, `cli`, `archive`, `npm test` |
-| Balance, bounds on queues and memory, speed | They are not answers | `balance`, `upkeep`, `serve`, and [measurements](../../docs/performance.md) |
+| Balance, bounds on queues and memory, speed | They are not answers | `balance`, `upkeep`, `serve`, and [measurements](../../docs/reference/performance.md) |
 
 ## What nothing was found to check
 
@@ -297,7 +297,7 @@ No node exited by itself, logged an error or had to start a new life. No clock w
 ## Since the second release
 
 Models that wrote none of the code checked each promise with every node as its own process, with recorders and checkers of their own. The IDs split each promise
-of [the guarantees](../../docs/guarantees.md) and the manual into parts: P1 to P10, R for recovery and operations, F for feeds, U for upgrades, M for mixing clusters, S for security,
+of [the guarantees](../../docs/reference/guarantees.md) and the manual into parts: P1 to P10, R for recovery and operations, F for feeds, U for upgrades, M for mixing clusters, S for security,
 C for commands and clients, and Z for size. Checks at 05b293d, b5d78bf and 1809ccd found many of bugs 96 to 166; their tables were not kept.
 
 ### At 2c72d74
@@ -451,7 +451,7 @@ The recorder gained bad input files, reverts of up to 21,000 rows, cursors and o
 | Simulator, 2,000 new seeds with `-tags invariants`: 1,000 from 810,001, 500 from 1,810,001, and 250 each from 2,810,001 and 3,810,001 | d6bce6b1 | | | Passed |
 
 In seed 8101 a node was killed within about 0.1 s of another's return from a crash, and ranges that the two shared waited until it was back. By the logs' times, it cannot have vouched for the returned node.
-[The guarantees](../../docs/guarantees.md) state that wait, but the recorder does not excuse it. Its rule was not changed, and the seed was not run again.
+[The guarantees](../../docs/reference/guarantees.md) state that wait, but the recorder does not excuse it. Its rule was not changed, and the seed was not run again.
 The checker caught all 45 corruptions of that record. None of those aims at the new scenes.
 
 ### Verdicts at d6bce6b1
@@ -463,7 +463,7 @@ The checker caught all 45 corruptions of that record. None of those aims at the 
 | Held, and not judged last time | Bad files (P6.6), 116 times. A clean restart beside a dead node (G3), twice. Times just after a promoted standby's are refused (N19), 17 times |
 | Held | P1.1, P1.3, P2.1 to P2.5, P3, P4, P5, P6.1 to P6.5, P7.1 to P7.5, P8, P9.1, P9.2, P9.4, R1 to R5, R8, F1 to F3, C1, N1 (now with reverts), N2, N8, N10, N12, G2, G4, G6 |
 | Held in the part that was tried | After a promotion, the primary's cursors are refused (N11) and `txn status` says from when it knows (G10); no standby had own IDs. A second `init` is refused (M1). `revert` (R9). `range check` raises no false alarm (N15). The old rate returns (P10.1), without overload. One old disk (G1). As last time: P1.2, P2.6, P2.7, P7.6, P7.8, P10.2, P10.5, R6, R7, N3, N5, N6, N13, N14, C2, C3. Repeats under a short history (G5) were recorded only at 04931190 |
-| Broken in others' aimed scenes, though not in these runs | A crash beside a stopped node goes on (P9.3): [751](../bugs/751-stop-ended-before-its-seals.md), since fixed, and [693](../bugs/693-crash-in-a-change-of-voters.md), a known issue. A repeat after a partial recovery (P4.4, R9): [870](../bugs/870-partial-recovery-acknowledged-a-lost-repeat.md), since fixed. A resent commit that is older than `history` could run again (P4.1, P4.3): [689](../bugs/689-conflict-in-place-of-lost-history.md), since fixed. The other [known issues](../../docs/known-issues.md) limit R1, P2.6 and F2, and were not run again |
+| Broken in others' aimed scenes, though not in these runs | A crash beside a stopped node goes on (P9.3): [751](../bugs/751-stop-ended-before-its-seals.md), since fixed, and [693](../bugs/693-crash-in-a-change-of-voters.md), a known issue. A repeat after a partial recovery (P4.4, R9): [870](../bugs/870-partial-recovery-acknowledged-a-lost-repeat.md), since fixed. A resent commit that is older than `history` could run again (P4.1, P4.3): [689](../bugs/689-conflict-in-place-of-lost-history.md), since fixed. The other [known issues](../../docs/reference/known-issues.md) limit R1, P2.6 and F2, and were not run again |
 | Not judged | P7.7, P10.3, P10.4, U, S, Z, C4, N4, N7, N9, N16 to N18, G7 to G9. Nor these new ones: renewed locks outlast a failover (N20), imports pass a stranded transaction (N21), outcomes after `recover --whole` (N22), the rate of copies (N23), a swamped program's refusals (N24) |
 
 ## With scenes for the remaining promises
@@ -483,7 +483,7 @@ Records, scenes and the fault suite shared eight cores of a 32-core virtual mach
 | The project's tests of the thin clients, access, released programs, fixtures and the runbook | 14d0b95b | | | Passed |
 | Its three tests of the rate after overload | 1a2afc03 | | | Passed |
 
-Both waits of seed 10401 came when a node was killed 0.3 to 0.6 s before another, which had crashed, served again. [The guarantees](../../docs/guarantees.md#p9-old-and-empty-disks) let such ranges wait, but the recorder does not, as with seed 8101.
+Both waits of seed 10401 came when a node was killed 0.3 to 0.6 s before another, which had crashed, served again. [The guarantees](../../docs/reference/guarantees.md#p9-old-and-empty-disks) let such ranges wait, but the recorder does not, as with seed 8101.
 Six times in the four records, `status` took 15 to 16 s to turn healthy, mostly while a restarted node had a replica in doubt. The last check's records have no such wait of over 15 s. No promise limits that time, and its cause was not found.
 
 ### Scenes
@@ -528,7 +528,7 @@ These are at 86ce4cd7. The shorter records at 02eec42c and a9c1d61a broke no rul
 | Held | P1.1, P1.3, P2.1 to P2.5, P3, P4, P5, P6, P7.1 to P7.4, P8, P9.1 to P9.3, R1 to R5, R8, F1 to F3, C1, N1, N2, N8, N10, N12, N19, G3, G4, G6. A read has every acknowledged add (N28) |
 | Held at 14d0b95b | The wait after a crash beside a dead node (P9.4, G2). By the project's tests alone, the thin clients (N7) and the runbook (R9) |
 | Held in the part that was tried | P2.6, P2.7, P7.8, R6, R7, M1, C2, C3, N11, N13 to N15, G1, G10. By the fault suite, at its commit: P7.5, P7.6, P10.1, P10.5, N3, N5, N6, G5 |
-| Broken in others' scenes, though not in these runs | Bounded memory (P10.2), on a node of 1 GiB: [950](../bugs/950-catching-up-in-1-gib.md). The [known issues](../../docs/known-issues.md) limit P9.3, R1, R6, F2 and C4, and were not run again |
+| Broken in others' scenes, though not in these runs | Bounded memory (P10.2), on a node of 1 GiB: [950](../bugs/950-catching-up-in-1-gib.md). The [known issues](../../docs/reference/known-issues.md) limit P9.3, R1, R6, F2 and C4, and were not run again |
 | Not judged, since one machine cannot | The fleet's size (Z1, Z2), real losses of power (P1.2, the rest of S5), a machine resumed from an image (the rest of G9), and a host that starves one node (N30) |
 
 ## At 3d9c699c and f25a05fb
@@ -544,14 +544,14 @@ Three of their four records [failed](#what-failed) on time, and one of those als
 |---|---|
 | Record | Every call of every client, with its start, end and answer, checked against a replay of the commits. Six nodes in three zones, with wall clocks 200 ms apart, meet 29 kinds of fault and about 300 lease moves a second in bursts, beside imports, backups, restores, feeds and standbys. The recorder uses only public interfaces, and is not part of the project |
 | Scene | A small cluster that is led into one situation with a known answer. Scenes belong to the recorder |
-| Suite | [The fault suite](../../docs/testing.md#faults-on-real-processes), with `--wide --harsh` and with `--apart` |
+| Suite | [The fault suite](../../test/README.md#faults-on-real-processes), with `--wide --harsh` and with `--apart` |
 | Tests | The project's own, where nothing independent exists |
 
 "Held" means in those runs. It says nothing of situations that they do not reach: aimed scenes and reviews have found most bugs, and random records few.
 
 ### Verdicts
 
-The IDs P1 to P10 are parts of [the guarantees](../../docs/guarantees.md). R is recovery, F feeds, U upgrades, M mixing clusters, S security, C commands and clients, Z size, N this release's features, and G other sentences of the guarantees.
+The IDs P1 to P10 are parts of [the guarantees](../../docs/reference/guarantees.md). R is recovery, F feeds, U upgrades, M mixing clusters, S security, C commands and clients, Z size, N this release's features, and G other sentences of the guarantees.
 
 | ID | Promise | Verdict | Commit | By, and what was left out |
 |---|---|---|---|---|
@@ -571,7 +571,7 @@ The IDs P1 to P10 are parts of [the guarantees](../../docs/guarantees.md). R is 
 | P7.8 | A schedule's links leave no gap, and are joined | Held | 3d9c699c, f25a05fb | Record. The interval only as in N27 |
 | P8.1 to P8.4 | No partial answer from a partition, damaged chain, job or scan | Held | 3d9c699c, f25a05fb | Record |
 | P9.1, P9.2, G1 | An empty, damaged or old disk costs no write | Held | 3d9c699c | Record, suite |
-| P9.3 | Restarts, and a crash beside an absent node, need no operator | **Broken** by a [known issue](../../docs/known-issues.md): a crash in a change of voters | 3d9c699c | It held in the records: 2.55 s at worst, of 5 |
+| P9.3 | Restarts, and a crash beside an absent node, need no operator | **Broken** by a [known issue](../../docs/reference/known-issues.md): a crash in a change of voters | 3d9c699c | It held in the records: 2.55 s at worst, of 5 |
 | P9.4, G2 | Otherwise the range waits, `status` names the node, and `abandon` goes on | Held | 3d9c699c, f25a05fb | Record. [One key of another range waited too](#what-failed) |
 | P10.1 | The old rate returns | Held | 3d9c699c | Suite, after each fault. After overload only as in N24 |
 | P10.2 | Memory is bounded | Held | 3d9c699c | Suite, without overload |
@@ -591,7 +591,7 @@ The IDs P1 to P10 are parts of [the guarantees](../../docs/guarantees.md). R is 
 | S1 to S5 | Listening, roles, other sites, encryption; the blob server's syncs and races | Held | 3d9c699c | Scenes, with six simulated losses of the blob server's power |
 | C1 to C3 | Exit codes, times and fingerprints; HTTP and gRPC | Held | 3d9c699c | Record, suite |
 | C4 | `status` exits 1 for each problem | Held | 3d9c699c | Scenes. Not a full or faulty disk, a cut link, or a damaged or old chain |
-| Z1, Z2 | 120 nodes, and nothing in the way of 1,000 | **Not judged** | | One machine cannot. See [the fleet](../../docs/fleet.md) |
+| Z1, Z2 | 120 nodes, and nothing in the way of 1,000 | **Not judged** | | One machine cannot. See [the fleet](../../docs/reference/fleet.md) |
 | N1, N8 | Deletions, purges, replacements and reverts are atomic, and spare newer rows | Held | 3d9c699c, f25a05fb | Record |
 | N2, N10, N19 | A standby shows the primary's states, and is promoted exactly | Held | 3d9c699c, f25a05fb | Record, with 35 promotions |
 | N4, N16 | Remits, authors, expiry and revocation, also on a standby | Held | 3d9c699c | Scenes. Not the 90 days of events |
@@ -668,7 +668,7 @@ The simulator passed 5,000 new seeds, half at 3d9c699c and half at f25a05fb: 700
 
 | Run | What happened |
 |---|---|
-| Seeds 12202 and 12204 | A write waited 8.3 and 8.5 s, where the recorder allows 5. A node was killed about 0.3 s before another, which had crashed, served again. [The guarantees](../../docs/guarantees.md#p9-old-and-empty-disks) let their ranges wait. The last two checks met the same |
+| Seeds 12202 and 12204 | A write waited 8.3 and 8.5 s, where the recorder allows 5. A node was killed about 0.3 s before another, which had crashed, served again. [The guarantees](../../docs/reference/guarantees.md#p9-old-and-empty-disks) let their ranges wait. The last two checks met the same |
 | Seeds 12205 and 12206 | A write waited 8.4 and 8.1 s, after the same kind of fault. These nodes' logs were not read |
 | Seed 12205 | A replay saw one commit but not another, and no timestamp has that state. The two shared no key and had the same timestamp, and the second was not yet acknowledged. The run was thrown away, and the next saw both. P2 allows that of an early read, but the checker excuses only those of attempts that may have failed. The record cannot show that the first commit was still pending when it was fetched. A second reader agrees that the state is that of a serial order, and so no wrong answer |
 | Seed 12204 | A get waited 15 s though its range was not among those that awaited a dead node. A transaction had written its key, and was to be decided by a range that did. The get then gave that commit's value. That is by design, and the guarantees now say so |
@@ -701,13 +701,13 @@ The first scene of exports' memory sampled only while the node was idle, and saw
 |---|---|
 | Record | Every call of every client, with its start, end and answer, checked against a replay of the commits. Six nodes in three zones, with TLS and wall clocks 200 ms apart, meet 40 kinds of fault and bursts of 100 to 180 lease moves a second, beside imports, backups, restores, feeds and a standby. The recorder calls only public interfaces, and is not part of the project |
 | Switch | At the end of a record, a new standby takes over by `--switch` while clients write to both clusters, and a node of either is killed |
-| Suite | [The fault suite](../../docs/testing.md#faults-on-real-processes) |
+| Suite | [The fault suite](../../test/README.md#faults-on-real-processes) |
 
 "Held" means in those runs. It says nothing of situations that they do not reach. Bugs 2300 to 2305 were found by aimed scenes and by reading, and none by these runs.
 
 ### Verdicts
 
-P1 to P11 are [the guarantees](../../docs/guarantees.md). A star marks what is new or changed since 7f87533c.
+P1 to P11 are [the guarantees](../../docs/reference/guarantees.md). A star marks what is new or changed since 7f87533c.
 
 | | Promise | Verdict | By, and what was left out |
 |---|---|---|---|
@@ -741,7 +741,7 @@ P1 to P11 are [the guarantees](../../docs/guarantees.md). A star marks what is n
 - **New:** `recover` with `--lost-are-off`; revocation at cut-off nodes; `--ids`; pipes and key templates; names for several nodes; locked buckets; deletions that wait after a stop; the times that a restored cluster refuses; the thin clients' stamps; the 30 minutes for a silent node; long reads and the check of room; the speed of hedged and cold reads.
 - **As before:** a loss of power; overload and full disks beyond the suite's faults; exports among millions of tombstones; seven days of held history; Amazon's S3; the runbook; roles, encryption and revocation; purge schedules; placement and slow nodes; events, the console and metrics; Python, Java and TypeScript; earlier releases' stores and chains; every size and speed.
 
-The project's own tests cover most of these. The [known issues](../../docs/known-issues.md) break promises of time and progress in scenes that were not run here.
+The project's own tests cover most of these. The [known issues](../../docs/reference/known-issues.md) break promises of time and progress in scenes that were not run here.
 
 ### The recorder's changed rules
 

@@ -10,21 +10,21 @@ This check aims at permits, hedged reads, separate runs, backup format 5 and ind
 | By | Means |
 |---|---|
 | Record | Every call of every client, with its start, end and answer, checked against a replay of the commits and against real time. Six nodes in three zones, with TLS and wall clocks 200 ms apart, are killed, paused, cut off and put back, beside lease moves, imports, backups, restores and feeds. The recorder calls only public interfaces, and is not part of the project |
-| Suite | [The fault suite](../../docs/testing.md#faults-on-real-processes) |
-| Seeds | [The simulator](../../docs/simulator.md), on 2,050 new seeds, of which 1,000 have short pauses |
+| Suite | [The fault suite](../../test/README.md#faults-on-real-processes) |
+| Seeds | [The simulator](../../test/sim/README.md), on 2,050 new seeds, of which 1,000 have short pauses |
 
 "Held" means in [those runs](#every-run). It says nothing of situations that they do not reach.
 
 ## Verdicts
 
-P1 to P12 are [the guarantees](../../docs/guarantees.md). A star marks what is new or changed since the last check.
+P1 to P12 are [the guarantees](../../docs/reference/guarantees.md). A star marks what is new or changed since the last check.
 
 | | Promise | Verdict | By, and what was left out |
 |---|---|---|---|
 | P1 | A write survives crashes, of a minority or of all nodes | Held | Record, suite, seeds. Not a loss of power |
 | P2* | Transactions are serializable, and no row or add is lost or repeated, while leases are ousted and handed off | Held | Record, suite, seeds |
 | P2 | Only `Update` reads early, and nothing leaves it too soon | Held | Record |
-| P2 | `Update` neither deadlocks nor starves | **Broken** in time, by a [known issue](../../docs/known-issues.md) | Every call ended. The slowest, on several hot keys, waited 14 s in a healthy cluster |
+| P2 | `Update` neither deadlocks nor starves | **Broken** in time, by a [known issue](../../docs/reference/known-issues.md) | Every call ended. The slowest, on several hot keys, waited 14 s in a healthy cluster |
 | P3* | No write lands beneath a read, an ousted holder's too, and the past never changes | Held | Record, suite, seeds |
 | P4 | A commit applies once, its outcome can be learned, and a failed call has applied nothing; own IDs; scans; feeds and cursors | Held | Record, suite, seeds |
 | P5* | Reads are fresh, and none goes back behind another client's, whether a follower or a holder answers | Held | Record, in Go, Python, HTTP with `waybill-any-time`, and the stream; also while both settings go off and on. One machine's monotonic clocks have one rate |

@@ -4,7 +4,7 @@ Stamps, the members' lease and the fence each add a check to a request. These ru
 
 ## The main job
 
-The command is [the manual's](../../docs/performance.md#machine-size). Each row is one machine, and lists its three runs in order. The host's share is in core-seconds of a whole run.
+The command is [the manual's](../../docs/reference/performance.md#machine-size). Each row is one machine, and lists its three runs in order. The host's share is in core-seconds of a whole run.
 
 | Build | Row operations per core-second | `7f87533c` | The host took | From `7f87533c` |
 |---|---|---|---|---|

@@ -59,7 +59,7 @@ They reached 98 and 99% of the setting, which would be 264 MB/s at the default. 
 
 ## The model at 4 TB
 
-[The manual](../../docs/storage-format.md#a-node-of-1-tb) has six days. On the fifth it wrote 27 bytes for each new one, about one more pass over the store, and its space fell to 1.02. The cause was not traced.
+[The manual](../../internal/storage/lsm/FORMAT.md#a-node-of-1-tb) has six days. On the fifth it wrote 27 bytes for each new one, about one more pass over the store, and its space fell to 1.02. The cause was not traced.
 
 ## Earlier runs
 
@@ -95,7 +95,7 @@ the traffic was not measured, so the default stays. Sending stored blocks as the
 
 ### The model
 
-`bench terabyte`, at coarser scales than the [published run](../../docs/storage-format.md#a-node-of-1-tb). These overstate writes, and the reads for a get.
+`bench terabyte`, at coarser scales than the [published run](../../internal/storage/lsm/FORMAT.md#a-node-of-1-tb). These overstate writes, and the reads for a get.
 
 | Start | Scale | Day | Stored, GB | Space | Written | Read by collection, GB |
 |---|---|---|---|---|---|---|

@@ -70,11 +70,11 @@ The manual names no commits. These are the ones that its figures were measured a
 |---|---|
 | [Scale](first-release.md#scale) | `bd05d6d` |
 | [Imports of several inputs](first-release.md#imports) | `11531eb` |
-| [Restores of a long chain, planning, export memory and the wide abort](../../docs/backups.md#measured) | `66470b8` to `29851e1`. Two more runs of the long chain, on a busier machine, had ratios up to 1.35 before compaction, and one with 50,000 rows 1.42 |
-| [Continuous backup](../../docs/backups.md#continuous-backup) | `93ac175` |
-| [New clients](../../docs/routing.md#cost) | `a217ceb` |
+| [Restores of a long chain, planning, export memory and the wide abort](../../docs/tasks/backup.md#measured) | `66470b8` to `29851e1`. Two more runs of the long chain, on a busier machine, had ratios up to 1.35 before compaction, and one with 50,000 rows 1.42 |
+| [Continuous backup](../../docs/tasks/backup.md#continuous-backup) | `93ac175` |
+| [New clients](../../internal/client/route/README.md#cost) | `a217ceb` |
 | [TLS](first-release.md#tls) | `4bb5797` |
-| [The fleet](../../docs/fleet.md) | [Several](fleet.md#the-course-of-the-runs) |
+| [The fleet](../../docs/reference/fleet.md) | [Several](fleet.md#the-course-of-the-runs) |
 
 An import of 500,000 rows among 5 million made a chain grow by 37.6 MB after a commit, 1.03 times what as many rows take in a full
 backup, and by no data after an abort.

@@ -16,7 +16,7 @@ One machine of 32 cores carries an eighth of that rate. Its processes share one 
 ## The first table
 
 One run of `9fd01eab`, with `hedged_reads` on and all else at its default: 20 M shipments, 1.73 M requests/s for 318 s, 500 lease moves a second. No answer was wrong and no request failed.
-The rows fit in memory, since [the larger load failed](#hard-cases). The machines are [shared and virtual](../../docs/fleet.md#machines), 3 ms apart, and differ in speed by a factor of 2.8.
+The rows fit in memory, since [the larger load failed](#hard-cases). The machines are [shared and virtual](../../docs/reference/fleet.md#machines), 3 ms apart, and differ in speed by a factor of 2.8.
 Their hosts took 12% of the servers' time: 61% from node 1, 49% from node 17, and under 20% from all but one other.
 
 Times are in seconds. *Half*, *90%* and *last* say when so many nodes had finished their last task. The shares are of all 240 cores, in percent:
@@ -74,7 +74,7 @@ It takes the same machines, since the first table is its baseline.
 ## The second table
 
 One run of `d99e7b06`, with the same job for 260 s, on other machines. It has [more ranges at once and no tasks for slow nodes](../decisions/jobs-on-a-fleet.md), hedges by default, and imports as separate runs.
-The restores had `5cd7385a`. Hosts took 13% of the servers' time, and 63% from one. No answer was wrong and no request failed. The limits are the first table's, and [these commands](../../docs/fleet.md#where-the-time-goes) give the rest.
+The restores had `5cd7385a`. Hosts took 13% of the servers' time, and 63% from one. No answer was wrong and no request failed. The limits are the first table's, and [these commands](../../docs/reference/fleet.md#where-the-time-goes) give the rest.
 
 | Phase | Before | Took | Limit | Half, 90%, last | Code | Sending | Disk | Stolen | Idle | What it waited for, and why the last were last |
 |---|---|---|---|---|---|---|---|---|---|---|

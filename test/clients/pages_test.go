@@ -20,7 +20,7 @@ func TestPages(t *testing.T) {
 	for _, page := range []struct{ name, fence, file string }{
 		{"python", "python", "example.py"}, {"java", "java", "Example.java"}, {"typescript", "ts", "example.mjs"},
 	} {
-		text, err := os.ReadFile("../../docs/" + page.name + ".md")
+		text, err := os.ReadFile("../../docs/reference/clients.md")
 		require.NoError(t, err)
 		example := regexp.MustCompile("(?s)```" + page.fence + "\n(.*?)```").FindSubmatch(text)[1]
 		example = regexp.MustCompile(`127\.0\.0\.1:743\d`).ReplaceAll(example, []byte(c.Nodes[0].HTTP))

@@ -11,7 +11,7 @@ func TestAssumptionsThatTestsBreakAreStated(t *testing.T) {
 	mark := regexp.MustCompile(`known\.Assumption\(t, "([^"]+)",`)
 	for _, source := range testSources(t) {
 		for _, match := range mark.FindAllStringSubmatch(source, -1) {
-			require.Contains(t, read(t, "docs/guarantees.md"), "- **"+match[1]+".** ")
+			require.Contains(t, read(t, "docs/reference/guarantees.md"), "- **"+match[1]+".** ")
 		}
 	}
 }

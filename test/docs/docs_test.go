@@ -46,22 +46,20 @@ func TestEveryTestThatAPageNamesExists(t *testing.T) {
 			exists[match[1]] = true
 		}
 	}
-	pages, err := fs.Glob(root, "docs/*.md")
-	require.NoError(t, err)
-	for _, page := range pages {
+	for _, page := range currentPages(t) {
 		for _, match := range testInPage.FindAllStringSubmatch(read(t, page), -1) {
 			assert.True(t, exists[match[1]], "%s names %s, which does not exist", page, match[1])
 		}
 	}
-	for _, row := range regexp.MustCompile("(?m)^\\| `.*").FindAllString(read(t, "docs/guarantees.md"), -1) {
+	for _, row := range regexp.MustCompile("(?m)^\\| `.*").FindAllString(read(t, "docs/reference/guarantees.md"), -1) {
 		for _, match := range regexp.MustCompile("`([A-Z]\\w+)`").FindAllStringSubmatch(row, -1) {
-			assert.True(t, exists["Test"+match[1]], "docs/guarantees.md names %s, which does not exist", match[1])
+			assert.True(t, exists["Test"+match[1]], "docs/reference/guarantees.md names %s, which does not exist", match[1])
 		}
 	}
 }
 
 func TestEveryKnownBugHasATestOrAReason(t *testing.T) {
-	rows := regexp.MustCompile(`(?m)^\| \[.*$`).FindAllString(read(t, "docs/known-bugs.md"), -1)
+	rows := regexp.MustCompile(`(?m)^\| \[.*$`).FindAllString(read(t, "test/other-systems.md"), -1)
 	require.GreaterOrEqual(t, len(rows), 48)
 	for _, row := range rows {
 		assert.True(t, testInPage.MatchString(row) || strings.Contains(row, "| Cannot occur: "), row)
@@ -71,9 +69,7 @@ func TestEveryKnownBugHasATestOrAReason(t *testing.T) {
 func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	link, heading := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`), regexp.MustCompile(`(?m)^#+ (.*)$`)
 	anchorOf := strings.NewReplacer(" ", "-", ",", "", "`", "", "?", "", "'", "", ":", "", ".", "")
-	pages, err := fs.Glob(root, "docs/*.md")
-	require.NoError(t, err)
-	for _, page := range append(pages, "README.md", "journal/README.md") {
+	for _, page := range append(currentPages(t), "journal/README.md") {
 		for _, found := range link.FindAllStringSubmatch(read(t, page), -1) {
 			target := page
 			if found[1] != "" {
@@ -89,21 +85,33 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	}
 }
 
-func pagesIn(t *testing.T, dir string) []string {
-	pages, err := fs.Glob(root, dir+"/*.md")
-	require.NoError(t, err)
-	require.NotEmpty(t, pages)
-	return pages
+// filesIn lists the files under some directories whose names end with a suffix.
+func filesIn(t *testing.T, suffix string, dirs ...string) (files []string) {
+	for _, dir := range dirs {
+		require.NoError(t, fs.WalkDir(root, dir, func(path string, _ fs.DirEntry, err error) error {
+			if strings.HasSuffix(path, suffix) {
+				files = append(files, path)
+			}
+			return err
+		}))
+	}
+	require.NotEmpty(t, files)
+	return files
+}
+
+// currentPages lists the manual and the pages that lie beside the code. Unlike the journal, they describe today's tree.
+func currentPages(t *testing.T) []string {
+	return append(filesIn(t, ".md", "docs", "internal", "test", "bench"), "README.md")
 }
 
 func TestIndexesListEveryPage(t *testing.T) {
 	assert.Contains(t, read(t, "README.md"), "](docs/README.md)")
-	for _, page := range pagesIn(t, "docs") {
-		if name := path.Base(page); name != "README.md" {
+	for _, page := range filesIn(t, ".md", "docs") {
+		if name := strings.TrimPrefix(page, "docs/"); name != "README.md" {
 			assert.True(t, strings.Contains(read(t, "docs/README.md"), "]("+name+")"), "docs/README.md lacks %s", name)
 		}
 	}
-	for _, page := range append(pagesIn(t, "journal/decisions"), pagesIn(t, "journal/measurements")...) {
+	for _, page := range filesIn(t, ".md", "journal/decisions", "journal/measurements") {
 		name := strings.TrimPrefix(page, "journal/")
 		assert.True(t, strings.Contains(read(t, "journal/README.md"), "]("+name+")"), "journal/README.md lacks %s", name)
 	}
@@ -111,25 +119,17 @@ func TestIndexesListEveryPage(t *testing.T) {
 
 func TestNoPageCitesACommit(t *testing.T) {
 	hash := regexp.MustCompile("`[0-9a-f]{7,12}`")
-	for _, page := range append(pagesIn(t, "docs"), "README.md") {
+	for _, page := range currentPages(t) {
 		assert.Empty(t, hash.FindAllString(read(t, page), -1), "%s cites commits, which belong in the journal", page)
 	}
 }
 
-func TestArchitectureHasEveryRuleAndFileThatIsCited(t *testing.T) {
-	page := read(t, "docs/architecture.md")
-	for _, found := range regexp.MustCompile("`(\\w+/\\w+\\.go)`").FindAllStringSubmatch(page, -1) {
-		files, err := fs.Glob(root, "internal/*/"+found[1])
-		require.NoError(t, err)
-		assert.Len(t, files, 1, found[1])
-	}
-	comment, label := regexp.MustCompile(`// .*`), regexp.MustCompile(`\b[ABFILRTUX]\d{1,2}\b`)
-	require.NoError(t, fs.WalkDir(root, "internal", func(path string, _ fs.DirEntry, err error) error {
-		if strings.HasSuffix(path, ".go") {
-			for _, rule := range label.FindAllString(strings.Join(comment.FindAllString(read(t, path), -1), " "), -1) {
-				assert.True(t, strings.Contains(page, "| "+rule+" |"), "%s cites %s, which docs/architecture.md lacks", path, rule)
-			}
+func TestEveryPageThatCodeNamesExists(t *testing.T) {
+	name := regexp.MustCompile(`\bdocs/[\w/-]+\.md`)
+	for _, file := range filesIn(t, ".go", "api", "bench", "examples", "internal", "sink", "test") {
+		for _, page := range name.FindAllString(read(t, file), -1) {
+			_, err := fs.Stat(root, page)
+			assert.NoError(t, err, file)
 		}
-		return err
-	}))
+	}
 }

@@ -16,7 +16,7 @@ func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 			shown = append(shown, match[1])
 		}
 	}
-	for _, match := range entry.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
+	for _, match := range entry.FindAllStringSubmatch(read(t, "docs/reference/known-issues.md"), -1) {
 		listed = append(listed, match[1])
 	}
 	slices.Sort(shown)

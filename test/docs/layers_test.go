@@ -21,7 +21,7 @@ type listed struct {
 
 // packageTable returns the table's packages by their directories, which are named from the module's root.
 func packageTable(t *testing.T) map[string]listed {
-	_, table, _ := strings.Cut(read(t, "docs/architecture.md"), "| Folder |")
+	_, table, _ := strings.Cut(read(t, design), "| Folder |")
 	table, _, _ = strings.Cut(table, "\n\n")
 	packages := map[string]listed{}
 	for row, line := range strings.Split(table, "\n")[2:] {

@@ -36,7 +36,7 @@ func TestAuditingPageAnswersFromAChainAlone(t *testing.T) {
 
 	variables := []string{"URL=file://" + chain, "T=" + at, "HEAD=" + head}
 	ask := func(heading string) string {
-		return paste(t, d.dir, strings.Join(blocks(t, "docs/auditing.md", heading), ""), variables...)
+		return paste(t, d.dir, strings.Join(blocks(t, "docs/tasks/audit.md", heading), ""), variables...)
 	}
 	require.Contains(t, ask("Is the chain whole?"), head)
 	require.Regexp(t, "^packed\nshipment/1/event/1\tweighed\n.*\tput\tloaded\timport "+committed+"\n.*\tput\tpacked\n$", ask("What was this shipment at 14:05?"))
@@ -51,5 +51,5 @@ func TestAuditingPageAnswersFromAChainAlone(t *testing.T) {
 	for _, newest := range []string{"links/000001-000002.manifest", "heads/000001-000002"} {
 		require.NoError(t, os.Remove(filepath.Join(chain, newest)))
 	}
-	require.Contains(t, paste(t, d.dir, "! "+blocks(t, "docs/auditing.md", "Is the chain whole?")[0], variables...), "damaged")
+	require.Contains(t, paste(t, d.dir, "! "+blocks(t, "docs/tasks/audit.md", "Is the chain whole?")[0], variables...), "damaged")
 }

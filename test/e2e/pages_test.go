@@ -81,7 +81,7 @@ func TestTheReadmesRestoreWorksWhenPasted(t *testing.T) {
 
 func TestGettingStartedWorksWhenPasted(t *testing.T) {
 	t.Parallel()
-	printed := pasteWithOwnCluster(t, strings.Join(blocks(t, "docs/getting-started.md", ""), ""))
+	printed := pasteWithOwnCluster(t, strings.Join(blocks(t, "docs/tutorial.md", ""), ""))
 	requireFingerprintTwice(t, printed)
 	require.Contains(t, printed, "\nloaded\npacked\n")
 	require.Contains(t, printed, "audit/shipment/3\t")

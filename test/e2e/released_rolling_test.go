@@ -52,7 +52,7 @@ func requireEveryIncrement(t *testing.T, feed *process, total int64) {
 	}
 }
 
-// The steps are those of docs/install.md: a node at a time to this release, back, and forth again for good. In each mixture of programs
+// The steps are those of docs/tasks/upgrade.md: a node at a time to this release, back, and forth again for good. In each mixture of programs
 // the cluster takes both programs' transactions and imports, adds to the last release's chains by hand and on its schedule, and feeds both programs' consumers.
 func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)

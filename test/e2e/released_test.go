@@ -123,7 +123,7 @@ func requireBothVersions(t *testing.T, p *process, older int) {
 	}, time.Minute, 20*time.Millisecond)
 }
 
-// The steps are those of docs/install.md, with each mistake that can be made on the way.
+// The steps are those of docs/tasks/upgrade.md, with each mistake that can be made on the way.
 func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 	for _, from := range []struct {
 		release   string

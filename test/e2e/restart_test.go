@@ -33,7 +33,7 @@ func openAccounts(ctx context.Context, db *waybill.DB) error {
 	return nil
 }
 
-// The steps are those of docs/install.md. Each transaction adds one to two accounts in different ranges,
+// The steps are those of docs/tasks/upgrade.md. Each transaction adds one to two accounts in different ranges,
 // so one that is lost, repeated or applied in part shows in the sum.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)

@@ -28,7 +28,7 @@ type drill struct {
 
 func startDrill(t *testing.T, heading string) *drill {
 	t.Parallel()
-	d := &drill{Cluster: startCluster(t), t: t, dir: t.TempDir(), steps: blocks(t, "docs/runbook.md", heading)}
+	d := &drill{Cluster: startCluster(t), t: t, dir: t.TempDir(), steps: blocks(t, "docs/tasks/runbook.md", heading)}
 	d.run(`for i in 1 2 3 4; do waybill put shipment/$i packed; done; waybill range split shipment/3; waybill backup create "$URL"`)
 	d.sum = d.run("waybill fingerprint")
 	return d
@@ -70,7 +70,7 @@ func (d *drill) destroy(n *dev.Node) {
 // replace follows the section on a lost node.
 func (d *drill) replace(node int, with *dev.Node) {
 	d.start(with)
-	d.run(blocks(d.t, "docs/runbook.md", "Lost node")[0], "NODE="+strconv.Itoa(node))
+	d.run(blocks(d.t, "docs/tasks/runbook.md", "Lost node")[0], "NODE="+strconv.Itoa(node))
 }
 
 func (d *drill) requireWhole() {
@@ -126,7 +126,7 @@ func TestRunbookLostMajority(t *testing.T) {
 	require.NoError(t, os.Rename(d.Nodes[1].Store, moved.Store))
 	require.NoError(t, moved.Start())
 	d.run("until waybill status | grep 'waybill node abandon 3'; do sleep 0.2; done")
-	d.run(blocks(t, "docs/runbook.md", "Awaited node")[0], "NODE=3")
+	d.run(blocks(t, "docs/tasks/runbook.md", "Awaited node")[0], "NODE=3")
 	require.Equal(t, d.sum, d.run("waybill fingerprint"))
 
 	d.awaitReady(moved) // Only once its address is recorded does an empty disk there count as node 2.

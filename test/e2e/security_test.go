@@ -19,7 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/dev"
 )
 
-const securityPage = "docs/security.md"
+const securityPage = "docs/tasks/secure.md"
 
 // startSecured follows the page's first block, but starts its nodes on free ports. It returns the commands after that start.
 func startSecured(t *testing.T) (_ *drill, rest string) {

@@ -50,7 +50,7 @@ func (s *strike) diskErrors() error {
 	return s.sicken(true, func(c *node.Conditions) { c.Broken = true })
 }
 
-// loseDisk has harm take a node's data from it. As docs/deployment.md asks, that happens to one disk at
+// loseDisk has harm take a node's data from it. As docs/tasks/deploy.md asks, that happens to one disk at
 // a time, with a healthy status before and after. The node must come back as a new life.
 func (s *strike) loseDisk(harm func(m *member, reborn func(context.Context) error) error) error {
 	if err := s.awaitHealth(s.ctx); err != nil {

@@ -65,7 +65,7 @@ func TestASeedFixesTheOrderOfFaults(t *testing.T) {
 }
 
 func TestEveryFaultIsDocumented(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/testing.md")
+	manual, err := os.ReadFile("../../test/README.md")
 	require.NoError(t, err)
 	for _, f := range allFaults() {
 		require.True(t, strings.Contains(string(manual), "`"+f.name+"`"), f.name)

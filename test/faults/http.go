@@ -15,7 +15,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 )
 
-// httpStub makes the load's gRPC calls through a node's JSON API, as docs/api.md has it.
+// httpStub makes the load's gRPC calls through a node's JSON API, as docs/reference/api.md has it.
 type httpStub struct {
 	api.KVClient
 	address string

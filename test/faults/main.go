@@ -3,7 +3,7 @@
 //	go run ./test/faults --seed 1 --duration 1h
 //
 // It works in rounds. Each runs a recorded workload on keys of its own while faults come and go, heals
-// everything, requires progress, and checks the record. See docs/testing.md.
+// everything, requires progress, and checks the record. See test/README.md.
 package main
 
 import (

@@ -143,7 +143,7 @@ func newNemesis(s *suite, c *cluster) (*nemesis, error) {
 		for name := range strings.SplitSeq(s.only, ",") {
 			i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
 			if i < 0 {
-				return nil, fmt.Errorf("there is no fault %q, or it does not work with --binary; see docs/testing.md", name)
+				return nil, fmt.Errorf("there is no fault %q, or it does not work with --binary; see test/README.md", name)
 			}
 			chosen = append(chosen, faults[i])
 		}

@@ -16,7 +16,7 @@ const (
 
 // Violation is a broken promise.
 type Violation struct {
-	// Promise is the label in docs/guarantees.md that fits best. One defect often breaks several.
+	// Promise is the label in docs/reference/guarantees.md that fits best. One defect often breaks several.
 	Promise string
 	// Check is the name of the check that found it.
 	Check  string

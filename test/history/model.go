@@ -249,7 +249,7 @@ func (m *model) index() {
 	}
 }
 
-// fingerprint follows docs/fingerprint.md.
+// fingerprint follows docs/reference/fingerprint.md.
 type fingerprint struct{ rows, high, low uint64 }
 
 func (f *fingerprint) add(key, value string) {

@@ -1,5 +1,5 @@
 // Package history records what clients sent to a cluster and got back, and checks the record against
-// the promises in docs/guarantees.md.
+// the promises in docs/reference/guarantees.md.
 //
 // It imports nothing of Waybill's, and knows only what a user can. Keys and values are strings, times
 // are those of one monotonic clock, and every value that is put is unique within its record. A record

@@ -98,7 +98,7 @@ func TestReleaseArchive(t *testing.T) {
 	archive := s.run(filepath.Join(checkout(t), "deploy/release.sh"), "out", runtime.GOOS+"/"+runtime.GOARCH)
 	require.FileExists(t, filepath.Join(s.dir, "out/SHA256SUMS"))
 	s.run("tar", "-xzf", archive, "--strip-components=1")
-	for _, file := range []string{"LICENSE", "deploy/waybill.service", "completions/waybill.zsh", "docs/install.md", "api/kv.proto", "api/error.proto"} {
+	for _, file := range []string{"LICENSE", "deploy/waybill.service", "completions/waybill.zsh", "docs/tasks/upgrade.md", "api/kv.proto", "api/error.proto"} {
 		require.FileExists(t, filepath.Join(s.dir, file))
 	}
 	s.run("bash", "-n", "completions/waybill.bash")

@@ -18,7 +18,7 @@ const showing = "WAYBILL_KNOWN_ISSUE"
 
 // Issue runs the calling test again in a process of its own, where Issue returns false and the test goes on.
 // Here it returns true, having failed the test unless that process did, so that the mark goes with the bug.
-// The title is that of an entry in docs/known-issues.md. The output must match the regular expression failure,
+// The title is that of an entry in docs/reference/known-issues.md. The output must match the regular expression failure,
 // so that a broken set-up does not pass for the bug.
 //
 //	if known.Issue(t, "Title", "the message of the check that fails") {
@@ -42,7 +42,7 @@ func Issue(t *testing.T, title, failure string) bool {
 }
 
 // Assumption is Issue for a test that breaks an assumption of the guarantees, and so shows what is lost without it.
-// The title is that of an entry in docs/guarantees.md.
+// The title is that of an entry in docs/reference/guarantees.md.
 func Assumption(t *testing.T, title, failure string) bool {
 	t.Helper()
 	return Issue(t, title, failure)

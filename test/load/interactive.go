@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/waybill/test/history"
 )
 
-// exactRuns is how many runs of a transaction are fresh whatever the clocks say (docs/client.md).
+// exactRuns is how many runs of a transaction are fresh whatever the clocks say (docs/reference/go.md).
 const exactRuns = 4
 
 // run is one run of an interactive transaction.

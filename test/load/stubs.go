@@ -109,7 +109,7 @@ func stubFeed(ctx context.Context, stub Stub, request *api.ChangesRequest) iter.
 	}
 }
 
-// stubUpdate is an interactive transaction as docs/api.md has it. A lost answer is had from another node.
+// stubUpdate is an interactive transaction as docs/reference/api.md has it. A lost answer is had from another node.
 func (c *client) stubUpdate(ctx context.Context, stub Stub) {
 	op := c.recorder.Begin(history.Txn, stub.Name+"-update")
 	request := &api.TxnRequest{Id: fmt.Sprintf("%s%d", c.Prefix, op.ID)}

@@ -4,7 +4,7 @@
 //
 // It runs the checked ledger workload while nodes are added, killed and decommissioned, waits for the
 // counts to level, moves a hot band about, and measures an idle node and its restart. It exits 1 after
-// a wrong answer or a step that fails. Timings are only reported. See docs/scale.md.
+// a wrong answer or a step that fails. Timings are only reported. See test/scale/README.md.
 package main
 
 import (

@@ -114,7 +114,7 @@ func TestNoCollapseOfCallersThatRetryByThemselves(t *testing.T) {
 	})
 }
 
-// thinRun is one run of an interactive transaction of docs/api.md. It takes locks if it has an owner, and returns its read timestamp.
+// thinRun is one run of an interactive transaction of docs/reference/api.md. It takes locks if it has an owner, and returns its read timestamp.
 func thinRun(ctx context.Context, node *kv.DB, pair [][]byte, owner *api.LockOwner) (at uint64, err error) {
 	pairRuns.Add(1)
 	if owner != nil {

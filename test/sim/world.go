@@ -1,5 +1,5 @@
 // Package sim runs whole clusters, real nodes with real clients, on a simulated clock, network, disk
-// and blob store, and checks every promise. docs/simulator.md says how to use it.
+// and blob store, and checks every promise. test/sim/README.md says how to use it.
 //
 // A seed fixes the cluster, its limits, the faults and the workload. It does not fix the order in
 // which Go runs goroutines, so a failure may take several runs of its seed to come back. Package

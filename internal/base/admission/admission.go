@@ -1,15 +1,3 @@
-// Package admission decides what work a node takes on. Whoever will hold the bytes or spend the CPU admits
-// the work before it is read or begun, across all senders, from one budget and in one
-// order of classes. Work that finds no room waits for it: nothing here polls, and nothing is refused.
-//
-// The budget bounds memory. Time is kept short by credit: the [Controller] measures how late clients' work is,
-// which is the node's load, and grants each sender as many calls in flight as keep it on time. The sender holds
-// the rest back in a [Window], where they cost the node nothing, and its [Backlog] says in which order they go
-// and when they fail.
-//
-// Work that holds budget must not wait for more of the same class, on this node or through another, since
-// all of the class's share may be held by work that does the same. It takes all it needs at once, or uses Charge.
-// But it may go on from calls to just bytes, and from those to just rows.
 package admission
 
 import (

@@ -1,7 +1,7 @@
 // Package fingerprint checksums a set of rows by their keys and values alone.
 //
 // The checksum is a sum of one hash for each row, so rows may be added in any order and partial sums
-// may be merged. docs/fingerprint.md defines the algorithm, which never changes.
+// may be merged. docs/reference/fingerprint.md defines the algorithm, which never changes.
 package fingerprint
 
 import (

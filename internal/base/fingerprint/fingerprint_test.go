@@ -14,7 +14,7 @@ func of(keysAndValues ...string) Sum {
 	return s
 }
 
-// The expected sums come from the Python program in docs/fingerprint.md.
+// The expected sums come from the Python program in docs/reference/fingerprint.md.
 func TestPublishedExamples(t *testing.T) {
 	require.Equal(t, "00000000000000000000000000000000", of().String())
 	require.Equal(t, "82ff976181cd5b35506012eeef1508ce", of("a", "1").String())

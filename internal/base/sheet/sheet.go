@@ -1,7 +1,7 @@
 // Package sheet packs a few KiB of versions with their keys apart from their values.
 //
 // The values of a sheet's live rows are compressed by themselves, as those of a table's block are. So a restore can put
-// them in a table as they are stored, under new timestamps and another import. docs/backup-format.md has the layout.
+// them in a table as they are stored, under new timestamps and another import. docs/reference/backup-format.md has the layout.
 package sheet
 
 import (

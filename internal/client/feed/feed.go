@@ -1,11 +1,3 @@
-// Package feed streams the versions of a span as they are committed.
-//
-// A feed goes through time in periods, each of which starts where the last one ended. It reads a period with the
-// export that backups use, which is a read at the period's end: no commit can appear in it afterwards (F1). So the
-// ranges keep nothing for a feed, and lease moves, splits and failovers are only requests that are sent again. A
-// consumer that is slow gets longer periods, and never a queue.
-//
-// A feed writes nothing to the cluster. All that it needs to go on, and to tell that history was lost, is in its cursors (F3, F5).
 package feed
 
 import (

@@ -1,9 +1,3 @@
-// Package member keeps each node's view of who is in the cluster, and of its policy.
-// Its records are hints that arrive by gossip. Three things rest on them: the members' lease, the cluster's run, and the signs of disks that were put back.
-//
-// A node alone writes its own record, and raises its version as a sign of life. Of two records of
-// one node, that of the later life wins, and then the higher version. Table holds the records and
-// does no I/O; Gossip exchanges them with a few peers and keeps them on disk.
 package member
 
 import (

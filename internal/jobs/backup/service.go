@@ -1,12 +1,3 @@
-// Package backup is the job that adds a link to a chain, and the upkeep of chains: their hold on
-// history, schedules, compaction and expiry.
-//
-// The node that owns the job picks the link's times and hands its scope out in pieces, each to the node
-// that holds it. Those nodes page through the ranges' exports, write objects straight to blob storage,
-// and answer with tiles. Once the tiles cover the scope, the owner writes the manifest, and only
-// that makes the link exist. An attempt that stops earlier leaves nothing that a reader would look at.
-// The link's times are in the job's checkpoint and the tiles among its objects, so a new owner exports
-// only the rest.
 package backup
 
 import (

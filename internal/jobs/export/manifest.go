@@ -14,7 +14,7 @@ import (
 // ManifestName is the file that makes an export whole.
 const ManifestName = "manifest.json"
 
-// manifest is described in docs/parquet.md.
+// manifest is described in docs/tasks/export.md.
 type manifest struct {
 	Format      int          `json:"format"`
 	Export      string       `json:"export"`

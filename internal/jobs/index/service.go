@@ -1,7 +1,3 @@
-// Package index creates, fills, checks, sweeps and drops indexes.
-//
-// An index's record only names it. Whether a put needs an entry is decided by the marks in the rows' ranges, and whether a lookup
-// is served by the state of the entries' ranges. So a node whose copy of a record is old gives no wrong answer.
 package index
 
 import (

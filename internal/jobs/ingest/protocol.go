@@ -1,11 +1,3 @@
-// Package ingest changes many rows of a span as one transaction. Imports, purges and restores all use it.
-//
-// Begin names the span, Writers add hidden rows that are tagged with the import's ID, and Commit or
-// Abort decides. Transactions and other imports go on in the span throughout. The decision is one
-// compare-and-set in the import status table. Whoever finds an import decided drives the ranges to that
-// outcome, so any node may repeat any step at any time, and no two can disagree.
-//
-// All keys and spans carry their key-space tag.
 package ingest
 
 import (

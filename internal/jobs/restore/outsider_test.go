@@ -19,7 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
-// outsider reads a sound chain of format 5 as docs/backup-format.md says to, with none of Waybill's own code.
+// outsider reads a sound chain of format 5 as docs/reference/backup-format.md says to, with none of Waybill's own code.
 type outsider struct {
 	t      *testing.T
 	file   func(name string) []byte

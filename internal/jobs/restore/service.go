@@ -1,12 +1,3 @@
-// Package restore is the job that brings a chain's state at one time into the cluster.
-//
-// A restore is an import whose source is a chain, so its rows are hidden until all are in, and are
-// cleared if it fails. The node that owns the job plans it and cuts the plan into units. All nodes take
-// units, each of which is one merge over every link that counts there, straight into the ranges.
-// Finished units are checkpointed, so a new owner does only the rest.
-//
-// A standby is a restore that never ends. It merges one stretch of the chain after another in the same way, but stores each
-// version under its own timestamp, and the ranges hide what lies after the time that all of them have.
 package restore
 
 import (

@@ -1,7 +1,3 @@
-// Package auth says who is calling and what they may do, by mutual TLS under one cluster's authority.
-//
-// A certificate names its holder's role in its organisational unit. Any node may stand in for any
-// other, so a peer is known by its role and not by its host name.
 package auth
 
 import (

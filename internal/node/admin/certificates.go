@@ -59,7 +59,7 @@ func (f findings) judgeCertificates(r report) {
 			say("The certificates of %s end within 30 days. Node %d's %s, and it can make no connection after that. "+
 				"Replace them with 'waybill cert create --role node'; no restart is needed.", count(e.nodes, "node"), e.node, when)
 		case auth.AuthorityHolder:
-			say("The certificate authority %s, and all its certificates with it. Replace it as docs/security.md describes.", when)
+			say("The certificate authority %s, and all its certificates with it. Replace it as docs/tasks/secure.md describes.", when)
 		default:
 			say("The certificate %q, last seen by node %d, %s. Replace it with 'waybill cert create' if it is still in use.", holder, e.node, when)
 		}

@@ -1,9 +1,3 @@
-// Package rescue brings back ranges that have lost most of their replicas for good, from what is left.
-//
-// It works on stopped stores. Each surviving store is surveyed, and the surveys together decide one
-// [Plan], of which each store gets a [share.Share]. The best surviving replica of a lost range
-// applies its whole log and becomes the only one. Whatever only the lost replicas had is gone, so the
-// promises of a running cluster do not hold across a rescue.
 package rescue
 
 import (

@@ -39,7 +39,7 @@ With --certs-dir it serves https: nodes and administrators may change objects, a
 	}
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the `directory` that holds the buckets")
 	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:7490", "the `HOST:PORT` to listen on")
-	// This saves the certificates, and a cost that was measured only with the nodes' (docs/security.md). It is off because whoever
+	// This saves the certificates, and a cost that was measured only with the nodes' (docs/tasks/secure.md). It is off because whoever
 	// reaches the server may then read or delete every backup. Turn it on only in a closed network. See journal/decisions/blob-server.md.
 	cmd.Flags().BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without TLS or authentication")
 	return cmd

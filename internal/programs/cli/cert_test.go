@@ -172,7 +172,7 @@ func TestRolesOverHTTP(t *testing.T) {
 	}
 }
 
-// The steps are those of docs/security.md.
+// The steps are those of docs/tasks/secure.md.
 func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	s := startSecured(t)
 	s.ok(s.as("write", "put", "k", "v")...)

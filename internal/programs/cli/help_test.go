@@ -44,9 +44,12 @@ func checkCalls(t *testing.T, text string) {
 }
 
 func TestEveryCommandInTheManualParses(t *testing.T) {
-	pages, err := filepath.Glob("../../../docs/*.md")
+	pages, err := filepath.Glob("../../../docs/*/*.md")
 	require.NoError(t, err)
-	for _, page := range append(pages, "../../../README.md") {
+	for _, page := range []string{"README.md", "docs/tutorial.md", "internal/base/admission/README.md", "internal/placement/README.md", "internal/programs/workload/README.md"} {
+		pages = append(pages, "../../../"+page)
+	}
+	for _, page := range pages {
 		text, err := os.ReadFile(page)
 		require.NoError(t, err)
 		for _, block := range shellBlock.FindAllSubmatch(text, -1) {

@@ -1,22 +1,3 @@
-// Package clustertime decides what time a store may go by, given its own clock and those that it hears. It does no I/O.
-//
-// A store grants ceilings, up to which a leaseholder may serve reads, and keeps one durable bound on them all (L4). After a
-// restart, new holders wait until their clocks pass that bound. So a bound in the future stops ranges until that time comes, even
-// once every clock is right. No minority of wrong clocks must be able to put it there (T3):
-//
-//  1. The bound moves on with the monotonic clock, which needs nobody's word.
-//  2. It moves faster only as far as a majority of the clocks allows. A majority has a right clock in it, and the lowest decides.
-//     A member that is silent, or that only others know of, counts against.
-//  3. The stores that share ranges, a store's peers, may be few or none, and a minority of the cluster can be most of them. So the
-//     store makes up their number with referees: members that it asks only for the time.
-//  4. A minority of a large cluster can be most of such a sample too. So the sample only keeps a time that a majority of all
-//     members has shown, and any doubt of that makes them all referees for as long as it lasts.
-//  5. Ranges must serve while half of the clocks are away. The rest are then believed once their leap has lasted as long as it
-//     is large, so that it can do no more harm than it has done.
-//
-// Apart from that, a store whose wall clock is surely too far from most of those that it hears does not serve (T1).
-//
-// The files in testdata play these rules through.
 package clustertime
 
 import (

@@ -1,9 +1,3 @@
-// Package lease decides who may serve a range, and up to which timestamp.
-//
-// Support is between pairs of stores (package liveness). A follower turns it into backing for one
-// range's leader, once a term, and from then on the lease lasts as long as the support does, with no
-// message for the range itself. Backing is the follower's side of this and Tenure the leader's.
-// Nothing here does I/O.
 package lease
 
 import (

@@ -16,7 +16,7 @@ import (
 )
 
 // A follower answers a hedged read once it has applied all that a majority has in its logs, since any write that a
-// client has heard of is in one of those. The rules are H1 to H6 of docs/architecture.md.
+// client has heard of is in one of those. The rules are H1 to H6 of the package's comment.
 
 var (
 	hedgeAnswered = probe.New("hedged_read_answered")

@@ -1,9 +1,3 @@
-// Package replica is one copy of one range. It composes a Raft group (package consensus), the
-// replicated state (command), the lease rules (lease) and, while it serves, a holder.
-//
-// A Replica belongs to one of its store's event loops, and apart from the methods that say otherwise
-// is used only there. It never blocks that loop: slow work runs elsewhere and posts its result back.
-// Requests do not pass through the loop; they find the holder through a published view.
 package replica
 
 import (

@@ -1,11 +1,3 @@
-// Package seal lets a range go on after a crash beside an absent node (R14 to R16).
-//
-// A seal says that two stores, its parties, work with a third in no range. Either that one has stopped and promised to keep
-// out, or each party has a duty to shun it, which cannot end without the other party or the seal's keepers knowing.
-// A replica that relies on a seal can so tell that the other two did not go on without it.
-//
-// This package has all that is shared by a store's ranges. Package replica decides when a range may rely on a seal.
-// journal/decisions/second-crash.md has the argument.
 package seal
 
 import (

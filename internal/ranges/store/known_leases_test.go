@@ -15,7 +15,7 @@ import (
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
 )
 
-// The tests in the known_ files replay bugs that other systems have had. docs/known-bugs.md lists them.
+// The tests in the known_ files replay bugs that other systems have had. test/other-systems.md lists them.
 
 // usersRange is the first range of users' keys. Those below it are the cluster's own.
 const usersRange = 4

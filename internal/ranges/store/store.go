@@ -1,8 +1,3 @@
-// Package store runs all the replicas of one node, over one engine and one log.
-//
-// A few event loops share the replicas among them, and run on the node's reactor, as one task while that keeps up.
-// One beat decides when the log syncs what they have written, and when their messages leave, in one packet for each peer.
-// Requests run on their callers' goroutines, and get one of their own only if they must wait.
 package store
 
 import (

@@ -1,8 +1,3 @@
-// Package txn holds what a holder knows of transactions: what one of them does (Plan), which are
-// in the log or prepared (Table), who waits to read a key (Locks) or to commit (Queue), and which goes next
-// (Scheduler). Nothing here does I/O, and only Records is safe for concurrent use.
-//
-// Throughout, a span given as start and end with an empty end is the one key at start.
 package txn
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
-// The first byte of a stored key names its key space. docs/storage-format.md has the whole layout.
+// The first byte of a stored key names its key space. internal/storage/lsm/FORMAT.md has the whole layout.
 const (
 	hintSpace    = 'h'
 	localSpace   = 'l'

@@ -6,7 +6,7 @@
 // (save those that only raised a commit index). Open refuses a log that has lost anything still needed.
 // Besides entries, the log keeps small named notes for others that need a cheap durable write.
 //
-// All methods are safe for concurrent use. docs/log-format.md describes the files.
+// All methods are safe for concurrent use. internal/storage/raftlog/FORMAT.md describes the files.
 package raftlog
 
 import (

@@ -1,4 +1,4 @@
-// Package columns turns rows into Parquet files with fixed, typed columns. docs/parquet.md has the columns and their types.
+// Package columns turns rows into Parquet files with fixed, typed columns. docs/tasks/export.md has the columns and their types.
 package columns
 
 import (

@@ -2,7 +2,7 @@
 //
 // The client runs it over local files and nodes run it over blobs, so both read alike. It accepts
 // files as spreadsheets and editors save them, and where it cannot be sure of a file's meaning it
-// fails with INVALID, naming the file, the line and the cause. docs/imports.md has the rules.
+// fails with INVALID, naming the file, the line and the cause. docs/tasks/import.md has the rules.
 // A message may quote a key but nothing else of a record, since it is stored with the job and logged.
 package source
 

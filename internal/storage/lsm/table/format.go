@@ -1,4 +1,4 @@
-// Package table writes and reads a tree's sorted files. docs/storage-format.md has their layout.
+// Package table writes and reads a tree's sorted files. internal/storage/lsm/FORMAT.md has their layout.
 //
 // A table has two streams of entries. One has the newest entry of each key, and the other has the rest, so that a
 // read of the present does not pay for history. Blocks of entries are not cached: each is one read of the file.
