@@ -86,6 +86,9 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 			voteRanOut.Hit()
 			return respond(&wire.Response{Yielded: true})
 		}
+		if h.outdates(req.Attempt) {
+			return respond(&wire.Response{Yielded: true})
+		}
 		if c.everywhere = h.everywhere(req, plan); err == nil {
 			c.counters = h.roomy(req, plan)
 		}

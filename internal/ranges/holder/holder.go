@@ -56,6 +56,8 @@ type Env struct {
 	Writable func(stopped hlc.Timestamp) (wait bool, refusal error)
 	// Past, if set, has the eras that all ranges share.
 	Past Past
+	// Recovery, if set, knows of recoveries while the node runs.
+	Recovery Recovery
 	// Has, if set, reports whether all nodes have a feature.
 	Has func(protocol.Feature) bool
 	// Reached, if set, returns how far the logs of a range's voters are known to have come.

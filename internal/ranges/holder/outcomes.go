@@ -15,6 +15,11 @@ type outcomes struct {
 }
 
 func (o outcomes) ofTxn(id *wire.TxnID) (*command.Outcome, error) {
+	outcome, err := o.asStored(id)
+	return o.core.asMarked(outcome), err
+}
+
+func (o outcomes) asStored(id *wire.TxnID) (*command.Outcome, error) {
 	if o.asker != nil {
 		return o.ofEitherAnchor(id)
 	}

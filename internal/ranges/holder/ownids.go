@@ -35,9 +35,9 @@ func outcomeToRow(id *wire.TxnID, cmd *command.Command) error {
 	return nil
 }
 
-// awaitsOwnID reports whether a call must stop for a restore that may be bringing its ID's outcome back (I2).
+// awaitsOwnID reports whether a call must stop for a restore that may be bringing its ID's outcome back (I2), or for a recovery.
 func (h *committer) awaitsOwnID(c *Call, id *wire.TxnID) bool {
-	return isOwn(id) && h.awaits(c, id.Anchor, nil, hlc.Max)
+	return isOwn(id) && (h.lacksMarks() || h.awaits(c, id.Anchor, nil, hlc.Max))
 }
 
 // ownIDsKnownFrom returns the time after which the range has every outcome under an own ID.

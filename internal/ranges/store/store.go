@@ -64,8 +64,9 @@ type Config struct {
 	LostUntil func(*wire.Descriptor) hlc.Timestamp
 	// Writable is that of holder.Env.
 	Writable func(stopped hlc.Timestamp) (wait bool, refusal error)
-	// Past is that of holder.Env.
-	Past holder.Past
+	// Past and Recovery are those of holder.Env.
+	Past     holder.Past
+	Recovery holder.Recovery
 	// Has, if set, reports whether all nodes have a feature.
 	Has func(protocol.Feature) bool
 	// Directory, if set, returns the latest route that the node has heard of for a key, or nil.
@@ -149,6 +150,7 @@ func Open(cfg Config) (*Store, error) {
 		LostUntil: cfg.LostUntil, Past: cfg.Past, PageBytes: cmp.Or(cfg.PageBytes, 1<<20), PageScanned: cmp.Or(cfg.PageScanned, 50_000),
 	}}
 	s.env.ShortHistory = func() bool { return cfg.History != nil && cfg.History() < cfg.OutcomeTime }
+	s.env.Recovery = cfg.Recovery
 	s.env.Burdened = s.env.CatchUps.Burdened
 	s.env.Disagreeing = cfg.Liveness.Disagreeing
 	s.env.Odd = s.env.OddKeys.Overlaps
