@@ -113,6 +113,12 @@ const (
 	ImportStep_RELEASE ImportStep_Step = 25
 	// Takes writes again. Without a timestamp, it undoes FOLLOW.
 	ImportStep_END ImportStep_Step = 26
+	// Changes nothing. It fails with REFUSED unless the range has the history that the chain goes on from.
+	ImportStep_PROVE ImportStep_Step = 27
+	// Makes a stopped range a standby's, and removes its versions after timestamp.
+	ImportStep_GIVE_UP ImportStep_Step = 28
+	// Refuses GIVE_UP for good, and allows MIRROR.
+	ImportStep_REJOIN ImportStep_Step = 29
 	// At any time, for a standby or a restore: the range gives no state of the periods in blanks.
 	ImportStep_BLANK ImportStep_Step = 30
 )
@@ -137,6 +143,9 @@ var (
 		24: "REWIND",
 		25: "RELEASE",
 		26: "END",
+		27: "PROVE",
+		28: "GIVE_UP",
+		29: "REJOIN",
 		30: "BLANK",
 	}
 	ImportStep_Step_value = map[string]int32{
@@ -157,6 +166,9 @@ var (
 		"REWIND":    24,
 		"RELEASE":   25,
 		"END":       26,
+		"PROVE":     27,
+		"GIVE_UP":   28,
+		"REJOIN":    29,
 		"BLANK":     30,
 	}
 )
@@ -3410,7 +3422,11 @@ type ImportStep struct {
 	Mirrored     []*Span `protobuf:"bytes,43,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
 	MirroredFrom uint64  `protobuf:"fixed64,44,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
 	// For RELEASE: those of mirrored that the backup got after the first load.
-	Widened []*Span  `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
+	Widened []*Span `protobuf:"bytes,45,rep,name=widened,proto3" json:"widened,omitempty"`
+	// For PROVE: the range must have witnessed a link with one of these ends or, if there are none, have been promoted at timestamp.
+	LinkEnds []uint64 `protobuf:"fixed64,46,rep,packed,name=link_ends,json=linkEnds,proto3" json:"link_ends,omitempty"`
+	// For GIVE_UP: when the stop began that the range must have stored.
+	Stopped uint64   `protobuf:"fixed64,47,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Blanks  []*Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
 	// For BEGIN and INGEST: the indexes whose entries the import brings.
 	Indexes []uint64 `protobuf:"fixed64,75,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
@@ -3596,6 +3612,20 @@ func (x *ImportStep) GetWidened() []*Span {
 		return x.Widened
 	}
 	return nil
+}
+
+func (x *ImportStep) GetLinkEnds() []uint64 {
+	if x != nil {
+		return x.LinkEnds
+	}
+	return nil
+}
+
+func (x *ImportStep) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
 }
 
 func (x *ImportStep) GetBlanks() []*Blank {
@@ -4564,7 +4594,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\xb9\t\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\x94\n" +
+	"\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
 	"\x06import\x18\x01 \x01(\x06R\x06import\x121\n" +
@@ -4591,10 +4622,12 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\bown_from\x18* \x01(\x06R\aownFrom\x12.\n" +
 	"\bmirrored\x18+ \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
 	"\rmirrored_from\x18, \x01(\x06R\fmirroredFrom\x12,\n" +
-	"\awidened\x18- \x03(\v2\x12.waybill.wire.SpanR\awidened\x12+\n" +
+	"\awidened\x18- \x03(\v2\x12.waybill.wire.SpanR\awidened\x12\x1b\n" +
+	"\tlink_ends\x18. \x03(\x06R\blinkEnds\x12\x18\n" +
+	"\astopped\x18/ \x01(\x06R\astopped\x12+\n" +
 	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x12\x18\n" +
 	"\aindexes\x18K \x03(\x06R\aindexes\x12\x16\n" +
-	"\x06sheets\x18U \x01(\bR\x06sheets\"\xdc\x01\n" +
+	"\x06sheets\x18U \x01(\bR\x06sheets\"\x80\x02\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +
@@ -4619,6 +4652,10 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x06REWIND\x10\x18\x12\v\n" +
 	"\aRELEASE\x10\x19\x12\a\n" +
 	"\x03END\x10\x1a\x12\t\n" +
+	"\x05PROVE\x10\x1b\x12\v\n" +
+	"\aGIVE_UP\x10\x1c\x12\n" +
+	"\n" +
+	"\x06REJOIN\x10\x1d\x12\t\n" +
 	"\x05BLANK\x10\x1e\"F\n" +
 	"\x05Stage\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\v\n" +

@@ -862,6 +862,7 @@ func (m *ImportStep) CloneVT() *ImportStep {
 	r.Complete = m.Complete
 	r.OwnFrom = m.OwnFrom
 	r.MirroredFrom = m.MirroredFrom
+	r.Stopped = m.Stopped
 	r.Sheets = m.Sheets
 	if rhs := m.Block; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -886,6 +887,11 @@ func (m *ImportStep) CloneVT() *ImportStep {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Widened = tmpContainer
+	}
+	if rhs := m.LinkEnds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LinkEnds = tmpContainer
 	}
 	if rhs := m.Blanks; rhs != nil {
 		tmpContainer := make([]*Blank, len(rhs))
@@ -4123,6 +4129,25 @@ func (m *ImportStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Stopped != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stopped))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf9
+	}
+	if len(m.LinkEnds) > 0 {
+		for iNdEx := len(m.LinkEnds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LinkEnds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LinkEnds)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.Widened) > 0 {
 		for iNdEx := len(m.Widened) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Widened[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5930,6 +5955,12 @@ func (m *ImportStep) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.LinkEnds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LinkEnds)*8)) + len(m.LinkEnds)*8
+	}
+	if m.Stopped != 0 {
+		n += 10
 	}
 	if m.Unnamed {
 		n += 3
@@ -13038,6 +13069,68 @@ func (m *ImportStep) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LinkEnds = append(m.LinkEnds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LinkEnds) == 0 {
+					m.LinkEnds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LinkEnds = append(m.LinkEnds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEnds", wireType)
+			}
+		case 47:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopped", wireType)
+			}
+			m.Stopped = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stopped = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unnamed", wireType)
@@ -21112,6 +21205,68 @@ func (m *ImportStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 46:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LinkEnds = append(m.LinkEnds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LinkEnds) == 0 {
+					m.LinkEnds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LinkEnds = append(m.LinkEnds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkEnds", wireType)
+			}
+		case 47:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopped", wireType)
+			}
+			m.Stopped = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stopped = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unnamed", wireType)

@@ -27,6 +27,14 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.ListRangesRequest.with_system":   0,
 	"waybill.v1.PromoteStandbyRequest.mode":      0, // An earlier node leaves no fence, which is right for the modes that a cluster of its version accepts.
 
+	"waybill.v1.StartStandbyRequest.rejoin": uint32(Fences),
+	"waybill.v1.PrepareRejoinRequest.url":   uint32(Fences),
+	"waybill.v1.PrepareRejoinRequest.stop":  uint32(Fences),
+	"waybill.v1.Rejoin.shared":              uint32(Fences),
+	"waybill.v1.Rejoin.until":               uint32(Fences),
+	"waybill.v1.Rejoin.stopped":             uint32(Fences),
+	"waybill.v1.Rejoin.given_up":            uint32(Fences),
+
 	"waybill.v1.SetCallerRequest.rule":             uint32(CallerRules),
 	"waybill.v1.SetCallerRequest.next_revision":    uint32(CallerRules),
 	"waybill.v1.RemoveCallerRequest.name":          uint32(CallerRules),
