@@ -51,7 +51,7 @@ type Config struct {
 	// Cluster, if not zero, is the only cluster that the node may be part of, so a wrong address cannot lead it into another.
 	// That gain was not measured. It is unset because the ID exists only after init. Set it from then on. See journal/decisions/cluster-identity.md.
 	Cluster uint64
-	// Certs, if set, turns on TLS and roles on both listeners, for about 3% of the CPU (docs/security.md). It is off
+	// Certs, if set, turns on TLS and roles on both listeners, for about 3% of the CPU (docs/tasks/secure.md). It is off
 	// because certificates must be made first. Turn it on for any node that listens beyond loopback. See journal/decisions/frames.md.
 	Certs *auth.Certs
 	// Insecure allows listeners beyond loopback without them, which saves that CPU and the certificates. It is off because
