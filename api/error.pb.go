@@ -22,39 +22,47 @@ const (
 )
 
 // Code says why a call failed. Its name in lower case is the code that the command line prints.
+// A call that fails with any code but OUTCOME_UNKNOWN or TOO_OLD has applied nothing.
 type Code int32
 
 const (
+	// A fault in Waybill itself. Please report it.
 	Code_INTERNAL Code = 0
-	// The request is malformed or past a limit. Nothing was applied.
-	Code_INVALID          Code = 1
-	Code_NOT_FOUND        Code = 2
+	// The request is malformed or past a limit. The message says which.
+	Code_INVALID Code = 1
+	// The key, or whatever else was named, does not exist.
+	Code_NOT_FOUND Code = 2
+	// A condition of a one-shot transaction does not hold.
 	Code_CONDITION_FAILED Code = 3
-	// What the transaction read has changed. Nothing was applied; run it again.
+	// What was read has changed, or all nodes have been down since. Start the transaction or the scan again.
 	Code_CONFLICT Code = 4
-	// The time lies outside what the cluster or the chain covers.
+	// The time lies outside what the cluster or the backup covers. The error lists the windows that are covered.
 	Code_NOT_COVERED Code = 5
 	// The write may or may not have been applied. Ask for its outcome by ID.
 	Code_OUTCOME_UNKNOWN Code = 6
-	// No answer could be had in time. Nothing was applied.
+	// No answer could be had in time. Try again later.
 	Code_UNAVAILABLE Code = 7
-	Code_OVERLOADED  Code = 8
-	Code_DISK_FULL   Code = 9
-	// An import or a restore holds the span.
-	Code_SPAN_BUSY      Code = 10
+	// The cluster has more work than it can serve, or the caller is over its name's rate. Send less.
+	Code_OVERLOADED Code = 8
+	// A disk is nearly full, or the work cannot fit.
+	Code_DISK_FULL Code = 9
+	// A restore or an import has reserved the keys. Wait for the job, or cancel it.
+	Code_SPAN_BUSY Code = 10
+	// An import or a restore has met a live row, or the name is taken.
 	Code_ALREADY_EXISTS Code = 11
 	// The transaction, import or job was given up and can no longer take effect.
 	Code_ABORTED Code = 12
-	// The transaction is so old that its outcome is no longer kept.
+	// The transaction's outcome is no longer known. Read its keys' history.
 	Code_TOO_OLD Code = 13
-	// The transaction ID was already used for other content.
+	// The ID was already used for other content. Choose another.
 	Code_ID_REUSED Code = 14
-	// Stored data failed a check.
-	Code_DAMAGED           Code = 15
+	// Stored data, on a node or in a backup, failed a check.
+	Code_DAMAGED Code = 15
+	// The certificate does not allow the call, or the storage's credentials or the backup key are lacking.
 	Code_PERMISSION_DENIED Code = 16
-	// The request is well formed, but the cluster's state does not allow it.
+	// The request is well formed, but the cluster's state does not allow it. The message says why.
 	Code_REFUSED Code = 17
-	// The cluster is a standby, which takes no writes until it is promoted.
+	// The cluster is a standby, or has been stopped for one. Write to the other cluster.
 	Code_READ_ONLY Code = 18
 )
 
