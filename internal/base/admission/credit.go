@@ -83,14 +83,15 @@ func (r *regulator) resting() bool {
 // endPeriod is told what the queues did in the time that has passed, and the most credit that a sender used.
 func (r *regulator) endPeriod(passed time.Duration, samples [queues]sample, busiest int) {
 	r.load, r.busiest = 0, float64(busiest)
-	r.tolerance.update(samples[Commits], passed, r.busiest > r.calls/2)
+	heldBack := r.busiest > r.calls/2
+	r.tolerance.update(samples[Commits], passed, heldBack)
 	tolerated := [queues]time.Duration{Commits: min(r.tolerance.limit, mostTolerated)}
 	// The pressure is the load, less what is tolerated. Bulk work gives way to all of the load.
 	var pressure float64
 	var lag time.Duration
 	for q, s := range samples {
 		t := &r.targets[q]
-		t.learn(s, passed)
+		t.learn(s, passed, heldBack)
 		r.load = max(r.load, t.load(s, passed, 0))
 		if p := t.load(s, passed, tolerated[q]); p > pressure {
 			pressure, lag = p, s.typical

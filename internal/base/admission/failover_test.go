@@ -60,10 +60,12 @@ func TestFailoversPutOffSheddingButNotForEver(t *testing.T) {
 }
 
 func TestNodeThatIsShortOfCoresToleratesNoLateCommits(t *testing.T) {
+	// The senders use all their credit. The timer is on time for a second, and then as late as given.
 	cuts := func(timerLate ...time.Duration) bool {
 		r := newRegulator(100)
-		for _, late := range timerLate {
-			r.endPeriod(period+late, [queues]sample{Commits: {served: 100, pending: 200, typical: 100 * time.Millisecond}}, 100)
+		for _, late := range append(make([]time.Duration, time.Second/period), timerLate...) {
+			r.calls = 100
+			r.endPeriod(period+late, [queues]sample{Commits: {served: 100, pending: 200, typical: 50 * time.Millisecond}}, 100)
 		}
 		return r.calls < 100
 	}

@@ -25,13 +25,16 @@ type target struct {
 	factor int64
 	// No more than few at once are no queue, however long they take.
 	few float64
-	// base is what they take.
-	base time.Duration
+	// base is what they take. More than a few raise it up to calm at most.
+	base, calm time.Duration
 }
+
+// creepPeriods is about how long that takes, which is longer than the start of an overload.
+const creepPeriods = 100
 
 var targets = [queues]target{
 	Batches: {least: 5 * time.Millisecond, factor: 2, few: 2},
-	Commits: {least: 20 * time.Millisecond, factor: 3, few: 16},
+	Commits: {least: 20 * time.Millisecond, factor: 3, few: 16, calm: 20 * time.Millisecond},
 }
 
 // sample is what a queue did in one period.
@@ -47,9 +50,16 @@ func (t *target) queued(s sample, period time.Duration) bool {
 
 // learn moves the target. A slow disk, a long way to the replicas or a crowded machine also makes work late, and
 // admitting less would not help. So a queue that has been cut down to a few learns what they take.
-func (t *target) learn(s sample, period time.Duration) {
-	if s.served > 0 && (!t.queued(s, period) || s.typical < t.base) {
+//
+// Busy nodes also send and sync in rounds, which makes all commits slower without any queue. So while no sender is held back,
+// the time creeps up to that of the quickest periods. It stops at calm, or it would follow a queue that grows slowly.
+func (t *target) learn(s sample, period time.Duration, heldBack bool) {
+	switch {
+	case s.served == 0:
+	case !t.queued(s, period) || s.typical < t.base:
 		t.base += min(s.typical-t.base, t.base+t.least/time.Duration(t.factor)) / 4
+	case !heldBack && t.base < t.calm:
+		t.base += (min(s.typical, t.calm) - t.base) / creepPeriods
 	}
 }
 

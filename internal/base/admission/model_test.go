@@ -26,6 +26,11 @@ type model struct {
 	again bool
 	back  []*sender // a failed caller comes back at the next tick
 	count tally
+	// stage is that of the calls that run makes.
+	stage Stage
+	// The regulator's timer was set at began, and runs late. timerLate, if set, says how late it runs each time.
+	began, late time.Duration
+	timerLate   func() time.Duration
 }
 
 type sender struct {
@@ -83,7 +88,7 @@ func (m *model) run(d time.Duration, perMilli int) tally {
 	for range d / time.Millisecond {
 		m.now += time.Millisecond
 		for range perMilli {
-			m.call(m.senders[m.rand.IntN(len(m.senders))], Fresh)
+			m.call(m.senders[m.rand.IntN(len(m.senders))], m.stage)
 		}
 		for range min(capacity, len(m.queue)) {
 			m.queue[0].answers = m.now + m.delay
@@ -122,9 +127,11 @@ func (m *model) answer() {
 }
 
 func (m *model) tick() {
-	if m.now%period == 0 {
-		m.regulator.endPeriod(period, [queues]sample{Commits: m.meter.take()}, m.busiest)
-		m.busiest = 0
+	if passed := m.now - m.began; passed >= period+m.late {
+		m.regulator.endPeriod(passed, [queues]sample{Commits: m.meter.take()}, m.busiest)
+		if m.busiest, m.began = 0, m.now; m.timerLate != nil {
+			m.late = m.timerLate()
+		}
 	}
 	if m.now%(100*time.Millisecond) != 0 {
 		return

@@ -12,8 +12,9 @@ const (
 	fullTolerance = 4 * mostTolerated
 	// The tolerance halves, or doubles, in this time. Throughput is averaged over as long.
 	toleranceHalfLife = 400 * time.Millisecond
-	// Holding senders back must keep this share of the best throughput.
-	keptThroughput = 0.85
+	// Holding senders back must keep this share of the best throughput. On a node that is short of cores, commits come
+	// in bursts, so only a larger loss shows anything.
+	keptThroughput, keptIfStarved = 0.85, 0.6
 	// The best throughput is forgotten with this half life, so that one lucky moment does not set it for good.
 	bestHalfLife = 20 * time.Second
 	// A node is short of cores if its timer runs starvedFrom late on average. One stall counts as longestStall at most.
@@ -27,7 +28,8 @@ const (
 // Commits are late in a queue, but also behind a failover, a follower that is catching up, or a disk that others use.
 // Their time does not tell which. Throughput does: a queue can be shortened for nothing, while in the other cases fewer
 // commits at once are just fewer commits. So the tolerance shrinks while senders are held back, and is restored as
-// soon as that costs throughput. A node that is short of cores needs no such trial, and tolerates nothing.
+// soon as that costs throughput. A node that is short of cores gives it all up at once, but only after senders have been
+// held back for a while: a host that stalls a node now and then makes its timer just as late.
 type tolerance struct {
 	limit time.Duration
 	// rate and best are in commits a second.
@@ -42,13 +44,17 @@ func (t *tolerance) update(s sample, passed time.Duration, heldBack bool) {
 	t.rate = kept*t.rate + (1-kept)*float64(s.served)/passed.Seconds()
 	t.best = max(t.rate, t.best*halved(passed, bestHalfLife))
 	t.timerLate += time.Duration((1 - halved(period, timerHalfLife)) * float64(min(passed-period, longestStall)-t.timerLate))
+	starved, needed := t.timerLate > starvedFrom, keptThroughput
+	if starved {
+		needed = keptIfStarved
+	}
 	switch {
-	case t.timerLate > starvedFrom:
-		t.limit, t.best = targets[Commits].least, t.rate
 	case !heldBack:
 		t.limit, t.best = time.Duration(min(float64(t.limit)/kept, float64(fullTolerance))), t.rate
-	case t.rate < keptThroughput*t.best:
+	case t.rate < needed*t.best:
 		t.limit, t.best = fullTolerance, t.rate
+	case starved && t.limit <= mostTolerated:
+		t.limit = targets[Commits].least
 	default:
 		t.limit = max(time.Duration(float64(t.limit)*kept), targets[Commits].least)
 	}
