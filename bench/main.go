@@ -142,6 +142,7 @@ func (b *bench) chainCommand(name, short string, run func(context.Context, chain
 	flags.IntVar(&o.Repeats, "repeats", o.Repeats, "how often to time each step")
 	flags.BoolVar(&o.DryRun, "dry-run", false, "check the random times by dry runs, as weekchain always does")
 	flags.StringVar(&o.Keep, "keep", "", "for heavychain: build the chain in this `directory` and stop, or restore the one that is there")
+	flags.BoolVar(&o.Serve, "serve", false, "for heavychain: time 'backup serve' in place of restores")
 	flags.BoolVar(&o.Expire, "expire", false, "with --keep: verify and expire the chain after its restores")
 	return cmd
 }

@@ -33,6 +33,8 @@ type Options struct {
 	// Keep is a directory in which [Heavy] leaves its chain, or finds one. Expire verifies and expires even that.
 	Keep   string
 	Expire bool
+	// Serve has [Heavy] time "backup serve" in place of restores.
+	Serve bool
 }
 
 // inCluster calls use with a new cluster, and removes that afterwards.

@@ -40,6 +40,12 @@ func Heavy(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	for i := range o.Repeats {
+		if o.Serve {
+			if err := h.serve(ctx, h.history.End); err != nil {
+				return err
+			}
+			continue
+		}
 		times := h.history.randomTimes(o.Times, o.Seed+uint64(i))
 		err := errors.Join(h.restore(ctx, "one full backup", "single", waybill.Latest), h.restore(ctx, "the chain's end", "chain", waybill.Latest))
 		for _, at := range times {

@@ -29,12 +29,18 @@ type nodeSource struct {
 // lets them read megabytes of each at a time.
 func OnNode(src pack.Source, spool *spool.Spool) pack.Source { return nodeSource{src, spool} }
 
+// wideSource is for a merge that is too short to ask its links in turn.
+type wideSource struct{ pack.Source }
+
 // openReaders gives out half of the read-ahead evenly, and half by weight.
 func openReaders(ctx context.Context, src pack.Source, layers []*chainpb.Layer) []*pack.Reader {
 	largest, requests := maxBatchBytes, int64(parallelReads)
 	node, onNode := src.(nodeSource)
 	if onNode {
 		largest, requests = maxNodeBatchBytes, parallelNodeReads
+	}
+	if _, wide := src.(wideSource); wide {
+		requests = cacheRequests
 	}
 	src = limitedSource{src, semaphore.NewWeighted(requests)}
 	total := float64(max(Weight(layers), 1))

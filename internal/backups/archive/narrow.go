@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"io"
-	"sync"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -18,11 +17,8 @@ const keptIndexBytes = 12 << 20
 // Narrower clips a plan to its units for other nodes to merge. Hundreds of neighbouring units lie beneath the same upper
 // indexes, so it reads those once for all of them. It is safe for concurrent use.
 type Narrower struct {
-	src pack.Source
-
-	mu            sync.Mutex
-	recent, older map[indexPlace]*indexRead
-	recentBytes   int64
+	src  pack.Source
+	read memo[indexPlace, []byte]
 }
 
 type indexPlace struct {
@@ -30,14 +26,10 @@ type indexPlace struct {
 	offset, size int64
 }
 
-type indexRead struct {
-	done   chan struct{}
-	stored []byte
-	err    error
-}
-
 // NewNarrower returns one that has read nothing yet.
-func NewNarrower(src pack.Source) *Narrower { return &Narrower{src: src} }
+func NewNarrower(src pack.Source) *Narrower {
+	return &Narrower{src: src, read: memo[indexPlace, []byte]{bytes: keptIndexBytes}}
+}
 
 // Clip is [chain.Clip] with layers that start as low in their trees as the span allows. It leaves an index that it cannot
 // read to the merge, which knows what to do about that.
@@ -54,34 +46,12 @@ func (n *Narrower) Clip(ctx context.Context, plan *chainpb.Plan, s span.Span) *c
 
 // CopyRange implements pack.Source.
 func (n *Narrower) CopyRange(ctx context.Context, name string, off, size int64, to io.WriterAt) error {
-	read, isNew := n.find(indexPlace{name, off, size})
-	if isNew {
-		read.err = n.src.CopyRange(ctx, name, off, size, blob.Slice(read.stored))
-		close(read.done)
+	stored, err := n.read.get(ctx, indexPlace{name, off, size}, func() ([]byte, int, error) {
+		stored := make([]byte, size)
+		return stored, len(stored), n.src.CopyRange(ctx, name, off, size, blob.Slice(stored))
+	})
+	if err == nil {
+		_, err = to.WriteAt(stored, 0)
 	}
-	<-read.done
-	if read.err != nil {
-		return read.err
-	}
-	_, err := to.WriteAt(read.stored, 0)
 	return err
-}
-
-func (n *Narrower) find(at indexPlace) (read *indexRead, isNew bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	read = n.recent[at]
-	if read != nil {
-		return read, false
-	}
-	read = n.older[at]
-	if read == nil {
-		read, isNew = &indexRead{done: make(chan struct{}), stored: make([]byte, at.size)}, true
-	}
-	n.recentBytes += at.size
-	if n.recent == nil || n.recentBytes > keptIndexBytes {
-		n.older, n.recent, n.recentBytes = n.recent, map[indexPlace]*indexRead{}, at.size
-	}
-	n.recent[at] = read
-	return read, isNew
 }

@@ -17,8 +17,8 @@ import (
 // Watch looks again and again whether the chains at one URL are whole. It loads them as any reader does, but reads
 // only the files that are new or have changed. Its zero value is ready, and it is safe for concurrent use.
 type Watch struct {
-	files fileCache
-	mu    sync.Mutex
+	Reloader
+	mu sync.Mutex
 	// last is what the last look at all chains has found.
 	last Findings
 }
@@ -87,14 +87,12 @@ func damageSince(c chain.Chain, tip *chainpb.Tip, later uint32) error {
 
 // lookAtAll judges the whole catalog. That may be of years, so if time runs out the last finding stands.
 func (w *Watch) lookAtAll(ctx context.Context, store blob.Store, tips []*chainpb.Tip) Findings {
-	view := w.files.over(store, "")
-	catalog, err := Load(ctx, view)
+	catalog, err := w.Load(ctx, store)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err != nil {
 		return w.last
 	}
-	view.forgetUnlisted()
 	catalog = catalog.Expect(tips...)
 	var costly, covered []Harm
 	for _, c := range catalog {

@@ -171,7 +171,7 @@ func (f *feed) read(b *batch, one block) (stored []byte, err error) {
 		return stored, nil
 	}
 	probeSpoolFailed.Hit()
-	return readBlock(f.ctx, f.src, one.ref)
+	return ReadBlock(f.ctx, f.src, one.ref)
 }
 
 func (f *feed) close() {

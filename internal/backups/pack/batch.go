@@ -146,8 +146,8 @@ func copyBlocks(ctx context.Context, src Source, start uint64, first, last *chai
 	return nil
 }
 
-// readBlock fetches and checks one block alone.
-func readBlock(ctx context.Context, src Source, ref *chainpb.Ref) ([]byte, error) {
+// ReadBlock fetches and checks one block alone.
+func ReadBlock(ctx context.Context, src Source, ref *chainpb.Ref) ([]byte, error) {
 	if err := checkPlace(ref); err != nil {
 		return nil, err
 	}

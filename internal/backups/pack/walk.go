@@ -32,7 +32,7 @@ func Narrow(ctx context.Context, src Source, root []*chainpb.Ref, want span.Set)
 			narrowed = append(narrowed, ref)
 			continue
 		}
-		children, err := readIndex(ctx, src, ref)
+		children, err := ReadIndex(ctx, src, ref)
 		if err == nil {
 			children, err = Narrow(ctx, src, children, want)
 		}
@@ -98,7 +98,7 @@ func (w Walker) visit(ctx context.Context, refs []*chainpb.Ref, reading *sync.Wa
 				reading.Go(func() {
 					var index fetchedIndex
 					index.err = panics.Catch(func() (err error) {
-						index.stored, err = readBlock(ctx, w.Source, next)
+						index.stored, err = ReadBlock(ctx, w.Source, next)
 						return err
 					})
 					result <- index
@@ -121,8 +121,9 @@ func (w Walker) visit(ctx context.Context, refs []*chainpb.Ref, reading *sync.Wa
 	return true, nil
 }
 
-func readIndex(ctx context.Context, src Source, ref *chainpb.Ref) ([]*chainpb.Ref, error) {
-	stored, err := readBlock(ctx, src, ref)
+// ReadIndex fetches and checks an index block, and returns its references.
+func ReadIndex(ctx context.Context, src Source, ref *chainpb.Ref) ([]*chainpb.Ref, error) {
+	stored, err := ReadBlock(ctx, src, ref)
 	if err != nil {
 		return nil, err
 	}

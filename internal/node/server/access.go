@@ -80,17 +80,23 @@ func (n *Node) checkCluster(next http.Handler) http.Handler {
 			n.tellOfFence(w.Header().Set)
 		}
 		gateway.NameIDSpace(w, r)
-		switch err := n.checkExpected(own, r.Header.Get); {
-		case api.HasCode(err, api.Code_INVALID):
-			refuse(w, http.StatusBadRequest, err)
-		case api.HasCode(err, api.Code_UNAVAILABLE):
-			refuse(w, http.StatusServiceUnavailable, err)
-		case err != nil:
-			refuse(w, http.StatusConflict, err)
-		default:
+		if !refusedAsUnexpected(w, n.checkExpected(own, r.Header.Get)) {
 			next.ServeHTTP(w, r)
 		}
 	})
+}
+
+// refusedAsUnexpected answers with the failure of a check of what the caller expects, if there is one.
+func refusedAsUnexpected(w http.ResponseWriter, err error) bool {
+	switch {
+	case api.HasCode(err, api.Code_INVALID):
+		refuse(w, http.StatusBadRequest, err)
+	case api.HasCode(err, api.Code_UNAVAILABLE):
+		refuse(w, http.StatusServiceUnavailable, err)
+	case err != nil:
+		refuse(w, http.StatusConflict, err)
+	}
+	return err != nil
 }
 
 func refuse(w http.ResponseWriter, status int, err error) {
@@ -119,16 +125,23 @@ func (n *Node) grpcGuards() []grpc.ServerOption {
 	}
 }
 
-// guard serves only callers that a rule allows.
+// guard is allowing for a node that must also be able to trust its callers.
 func (n *Node) guard(needed rule, handle http.HandlerFunc) http.Handler {
+	return allowing(needed, func(w http.ResponseWriter, r *http.Request) {
+		if err := n.checkTrusted(r.Context(), needed); err != nil {
+			refuse(w, http.StatusServiceUnavailable, err)
+			return
+		}
+		handle(w, r)
+	})
+}
+
+// allowing serves only callers that a rule allows.
+func allowing(needed rule, handle http.HandlerFunc) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := auth.WithCaller(r)
 		if err := auth.CallerOf(ctx).May(needed.role, needed.reach); err != nil {
 			refuse(w, http.StatusForbidden, auth.Report(ctx, api.Errorf(api.Code_PERMISSION_DENIED, "%.80q: %v", r.URL.Path, err)))
-			return
-		}
-		if err := n.checkTrusted(ctx, needed); err != nil {
-			refuse(w, http.StatusServiceUnavailable, err)
 			return
 		}
 		handle(w, r.WithContext(ctx))

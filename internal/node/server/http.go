@@ -21,24 +21,27 @@ import (
 // A scrape has several goroutines, which wait in system calls. Further ones are answered 503.
 const maxScrapes = 16
 
+// apiRules has the paths of the JSON API.
+var apiRules = map[string]rule{
+	"/v1/get": reading, "/v1/scan": reading, "/v1/lookup": reading, "/v1/changes": reading, "/v1/count": reading, "/v1/now": reading, "/v1/": writing,
+}
+
 // httpRoutes lists everything that the HTTP listener serves. Nothing is mounted anywhere else.
 func (n *Node) httpRoutes() map[string]http.Handler {
 	registry := n.metrics()
-	return map[string]http.Handler{
+	routes := map[string]http.Handler{
 		"GET /live":                n.guard(anyone, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "live") }),
 		"GET /ready":               n.guard(anyone, n.serveReady),
 		"GET /metrics":             n.guard(watching, n.notForPages(promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}).ServeHTTP)),
-		"/v1/get":                  n.guard(reading, n.serveAPI),
-		"/v1/scan":                 n.guard(reading, n.serveAPI),
-		"/v1/changes":              n.guard(reading, n.serveAPI),
-		"/v1/count":                n.guard(reading, n.serveAPI),
-		"/v1/now":                  n.guard(reading, n.serveAPI),
-		"/v1/":                     n.guard(writing, n.serveAPI),
 		"/":                        n.guard(watching, n.serveConsole),
 		"GET /debug/pprof/":        n.guard(inspecting, n.notForPages(pprof.Index)),
 		"GET /debug/pprof/profile": n.guard(inspecting, n.notForPages(pprof.Profile)),
 		"GET /debug/pprof/trace":   n.guard(inspecting, n.notForPages(pprof.Trace)),
 	}
+	for pattern, needed := range apiRules {
+		routes[pattern] = n.guard(needed, asClient(n.serveAPI))
+	}
+	return routes
 }
 
 // notForPages checks the origin of what a browser asks for. A scraper may reach the node by any name.
@@ -62,21 +65,23 @@ func (n *Node) serveHTTP() {
 	for pattern, handler := range n.httpRoutes() {
 		mux.Handle(pattern, handler)
 	}
+	n.wg.Go(func() { n.cfg.serveHTTP(n.ctx, n.checkCluster(mux), n.book, n.noteRefusal) })
+}
+
+// serveHTTP returns once the listener is closed, which should follow the end of ctx.
+func (c *Config) serveHTTP(ctx context.Context, handler http.Handler, book *account.Book, reporter auth.Reporter) {
 	server := &http.Server{
-		Handler: charged(n.checkCluster(mux)), ReadHeaderTimeout: headTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
-		ErrorLog:    slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+		Handler: charged(handler), ReadHeaderTimeout: headTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: rpc.MaxHeaderBytes,
+		ErrorLog:    slog.NewLogLogger(c.Logger.Handler(), slog.LevelDebug),
 		ConnContext: withAccount,
 		ConnState:   watchConn,
-		BaseContext: func(net.Listener) context.Context { return auth.WithReporter(n.ctx, n.noteRefusal) },
+		BaseContext: func(net.Listener) context.Context { return auth.WithReporter(ctx, reporter) },
 	}
 	auth.CloseRetired(server)
-	listener := httpListener{n.cfg.HTTP, n.cfg.listenerTLS(), n.book, n.noteRefusal}
-	n.wg.Go(func() {
-		if err := server.Serve(listener); n.ctx.Err() == nil {
-			n.cfg.Logger.Error("the HTTP listener failed", "error", err)
-		}
-		server.Close()
-	})
+	if err := server.Serve(httpListener{c.HTTP, c.listenerTLS(), book, reporter}); ctx.Err() == nil {
+		c.Logger.Error("the HTTP listener failed", "error", err)
+	}
+	server.Close()
 }
 
 func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
@@ -90,11 +95,18 @@ func (n *Node) serveReady(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(w, "ready")
 }
 
-func (n *Node) serveAPI(w http.ResponseWriter, r *http.Request) {
-	if placed := account.Of(r.Context()).Raise(account.Client); !placed {
-		turnAway(w, http.StatusTooManyRequests, account.ErrNoPlace)
-		return
+// asClient gives a caller's connection one of the places for clients.
+func asClient(handle http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if placed := account.Of(r.Context()).Raise(account.Client); !placed {
+			turnAway(w, http.StatusTooManyRequests, account.ErrNoPlace)
+			return
+		}
+		handle(w, r)
 	}
+}
+
+func (n *Node) serveAPI(w http.ResponseWriter, r *http.Request) {
 	s := n.standing.Load()
 	if s.incarnation != nil {
 		s.incarnation.api.ServeHTTP(w, r)

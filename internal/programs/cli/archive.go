@@ -14,7 +14,7 @@ import (
 func archiveCommands(a *app) []*cobra.Command {
 	return []*cobra.Command{
 		archiveGetCommand(a), archiveScanCommand(a), archiveFingerprintCommand(a), archiveHistoryCommand(a), archiveDiffCommand(a), archiveChangesCommand(a), archiveImportsCommand(a),
-		archiveEventsCommand(a), archiveExportCommand(a),
+		archiveEventsCommand(a), archiveExportCommand(a), backupServeCommand(a),
 	}
 }
 

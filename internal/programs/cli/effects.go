@@ -17,7 +17,7 @@ var readers = []string{
 	"status", "node list", "range list", "settings get", "replicas list", "job list", "job show", "job wait", "recover survey", "standby status", "cert revoked",
 	"events", "top", "caller list", "debug bundle", "backup events",
 	"backup list", "backup windows", "backup verify", "backup schedule list", "backup imports", "purge schedule list", "index list", "index check",
-	"backup get", "backup scan", "backup history", "backup changes", "backup diff", "backup fingerprint",
+	"backup get", "backup scan", "backup history", "backup changes", "backup diff", "backup fingerprint", "backup serve",
 }
 
 func commandName(cmd *cobra.Command) string {

@@ -128,13 +128,19 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 		cfg.Logger.Error(whyStopping(err), "error", err)
 		os.Exit(exitFailed)
 	}
+	err = f.openListeners(a, &cfg)
+	return cfg, err
+}
+
+// openListeners gives cfg its certificates too.
+func (f *startFlags) openListeners(a *app, cfg *server.Config) (err error) {
 	if a.certsDir != "" {
 		if cfg.Certs, err = auth.Load(a.certsDir, auth.NodeName); err != nil {
-			return cfg, err
+			return err
 		}
 	}
 	if cfg.Listener, err = listenOn("--listen", f.listen); err != nil {
-		return cfg, err
+		return err
 	}
 	if cfg.Advertise == "" {
 		cfg.Advertise = defaultAdvertise(f.listen, cfg.Listener.Addr(), f.join)
@@ -144,7 +150,7 @@ func (f *startFlags) config(a *app) (cfg server.Config, err error) {
 			cfg.Listener.Close()
 		}
 	}
-	return cfg, err
+	return err
 }
 
 // whyStopping blames the disk only for an error that came from it.
