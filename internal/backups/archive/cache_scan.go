@@ -15,7 +15,10 @@ import (
 )
 
 // A window of up to SmallWindow reads its blocks one by one, and keeps them. A larger one reads them in stretches, and keeps only its rows.
-const SmallWindow, LargeWindow = 256 << 10, 32 << 20
+const (
+	SmallWindow = 256 << 10
+	LargeWindow = 32 << 20
+)
 
 // rowBytes is what a window's row takes beyond its key and value.
 const rowBytes = 128
