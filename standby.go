@@ -81,8 +81,16 @@ func (db *DB) Unfence(ctx context.Context) (lifted bool, err error) {
 // StartStandby makes an empty cluster follow the backup at a URL. It returns once the load has begun. From then on, writes fail
 // with [ErrReadOnly], and reads see the primary as it was at the applied time. Only [DB.PromoteStandby] ends that.
 func (db *DB) StartStandby(ctx context.Context, url string) (JobID, error) {
-	id := JobID(api.NewJobID())
-	_, err := callStandby(ctx, db, api.StandbyClient.StartStandby, &api.StartStandbyRequest{Job: uint64(id), Url: url})
+	return db.startStandby(ctx, &api.StartStandbyRequest{Job: api.NewJobID(), Url: url})
+}
+
+func (db *DB) startStandby(ctx context.Context, req *api.StartStandbyRequest) (JobID, error) {
+	_, err := callStandby(ctx, db, api.StandbyClient.StartStandby, req)
+	return db.awaitStart(ctx, JobID(req.Job), err)
+}
+
+// awaitStart waits until a standby's job has begun to follow, unless its order has failed with err.
+func (db *DB) awaitStart(ctx context.Context, id JobID, err error) (JobID, error) {
 	for err == nil {
 		var job Job
 		job, err = db.Job(ctx, id)

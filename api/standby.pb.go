@@ -79,13 +79,13 @@ func (x PromoteStandbyRequest_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PromoteStandbyRequest_Mode.Descriptor instead.
 func (PromoteStandbyRequest_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_standby_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type StandbyStatus_State int32
 
 const (
-	// It makes sure that the cluster is empty and the chain can be read.
+	// It makes sure that the cluster is empty, or takes it back to the time that it shares with the chain.
 	StandbyStatus_STARTING StandbyStatus_State = 0
 	// It has no time to show yet.
 	StandbyStatus_LOADING   StandbyStatus_State = 1
@@ -136,7 +136,7 @@ func (x StandbyStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StandbyStatus_State.Descriptor instead.
 func (StandbyStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_standby_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type UnfenceRequest struct {
@@ -223,8 +223,10 @@ func (x *UnfenceResponse) GetLifted() bool {
 type StartStandbyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See Job.id.
-	Job           uint64 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
-	Url           string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Job uint64 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// If set, the cluster is not empty, and gives up its versions after the shared time. The caller has saved those.
+	Rejoin        *Rejoin `protobuf:"bytes,3,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,201 @@ func (x *StartStandbyRequest) GetUrl() string {
 	return ""
 }
 
+func (x *StartStandbyRequest) GetRejoin() *Rejoin {
+	if x != nil {
+		return x.Rejoin
+	}
+	return nil
+}
+
+type PrepareRejoinRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// Stop the writes, and cancel the imports, which can then no longer commit. Primary.Unfence ends the stop.
+	Stop          bool `protobuf:"varint,2,opt,name=stop,proto3" json:"stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareRejoinRequest) Reset() {
+	*x = PrepareRejoinRequest{}
+	mi := &file_api_standby_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRejoinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRejoinRequest) ProtoMessage() {}
+
+func (x *PrepareRejoinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standby_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRejoinRequest.ProtoReflect.Descriptor instead.
+func (*PrepareRejoinRequest) Descriptor() ([]byte, []int) {
+	return file_api_standby_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PrepareRejoinRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *PrepareRejoinRequest) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
+type PrepareRejoinResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without stop, it has only shared.
+	Rejoin *Rejoin `protobuf:"bytes,1,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
+	// With stop: no import is left.
+	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	// If not zero, this job has begun the rejoin already, and rejoin is as it was given.
+	Job           uint64 `protobuf:"fixed64,3,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareRejoinResponse) Reset() {
+	*x = PrepareRejoinResponse{}
+	mi := &file_api_standby_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRejoinResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRejoinResponse) ProtoMessage() {}
+
+func (x *PrepareRejoinResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standby_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRejoinResponse.ProtoReflect.Descriptor instead.
+func (*PrepareRejoinResponse) Descriptor() ([]byte, []int) {
+	return file_api_standby_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PrepareRejoinResponse) GetRejoin() *Rejoin {
+	if x != nil {
+		return x.Rejoin
+	}
+	return nil
+}
+
+func (x *PrepareRejoinResponse) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *PrepareRejoinResponse) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+// Rejoin says what a cluster gives up to follow a backup again.
+type Rejoin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last time that the two share.
+	Shared uint64 `protobuf:"fixed64,1,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The cluster has no commit after this time, for as long as the stop that began at stopped is in force.
+	Until   uint64 `protobuf:"fixed64,2,opt,name=until,proto3" json:"until,omitempty"`
+	Stopped uint64 `protobuf:"fixed64,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// How many versions the caller has saved.
+	GivenUp       uint64 `protobuf:"varint,4,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejoin) Reset() {
+	*x = Rejoin{}
+	mi := &file_api_standby_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejoin) ProtoMessage() {}
+
+func (x *Rejoin) ProtoReflect() protoreflect.Message {
+	mi := &file_api_standby_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
+func (*Rejoin) Descriptor() ([]byte, []int) {
+	return file_api_standby_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Rejoin) GetShared() uint64 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
+}
+
+func (x *Rejoin) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Rejoin) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
+func (x *Rejoin) GetGivenUp() uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
+}
+
 type GetStandbyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -281,7 +478,7 @@ type GetStandbyRequest struct {
 
 func (x *GetStandbyRequest) Reset() {
 	*x = GetStandbyRequest{}
-	mi := &file_api_standby_proto_msgTypes[3]
+	mi := &file_api_standby_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +490,7 @@ func (x *GetStandbyRequest) String() string {
 func (*GetStandbyRequest) ProtoMessage() {}
 
 func (x *GetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standby_proto_msgTypes[3]
+	mi := &file_api_standby_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +503,7 @@ func (x *GetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*GetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{3}
+	return file_api_standby_proto_rawDescGZIP(), []int{6}
 }
 
 type PromoteStandbyRequest struct {
@@ -324,7 +521,7 @@ type PromoteStandbyRequest struct {
 
 func (x *PromoteStandbyRequest) Reset() {
 	*x = PromoteStandbyRequest{}
-	mi := &file_api_standby_proto_msgTypes[4]
+	mi := &file_api_standby_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +533,7 @@ func (x *PromoteStandbyRequest) String() string {
 func (*PromoteStandbyRequest) ProtoMessage() {}
 
 func (x *PromoteStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standby_proto_msgTypes[4]
+	mi := &file_api_standby_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +546,7 @@ func (x *PromoteStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteStandbyRequest.ProtoReflect.Descriptor instead.
 func (*PromoteStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{4}
+	return file_api_standby_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PromoteStandbyRequest) GetOrder() uint64 {
@@ -399,7 +596,7 @@ type StandbyStatus struct {
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_standby_proto_msgTypes[5]
+	mi := &file_api_standby_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +608,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_standby_proto_msgTypes[5]
+	mi := &file_api_standby_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +621,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_standby_proto_rawDescGZIP(), []int{5}
+	return file_api_standby_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StandbyStatus) GetJob() uint64 {
@@ -484,10 +681,23 @@ const file_api_standby_proto_rawDesc = "" +
 	"waybill.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\"\x10\n" +
 	"\x0eUnfenceRequest\")\n" +
 	"\x0fUnfenceResponse\x12\x16\n" +
-	"\x06lifted\x18\x01 \x01(\bR\x06lifted\"9\n" +
+	"\x06lifted\x18\x01 \x01(\bR\x06lifted\"e\n" +
 	"\x13StartStandbyRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"\x13\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12*\n" +
+	"\x06rejoin\x18\x03 \x01(\v2\x12.waybill.v1.RejoinR\x06rejoin\"<\n" +
+	"\x14PrepareRejoinRequest\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04stop\x18\x02 \x01(\bR\x04stop\"k\n" +
+	"\x15PrepareRejoinResponse\x12*\n" +
+	"\x06rejoin\x18\x01 \x01(\v2\x12.waybill.v1.RejoinR\x06rejoin\x12\x14\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x06R\x03job\"k\n" +
+	"\x06Rejoin\x12\x16\n" +
+	"\x06shared\x18\x01 \x01(\x06R\x06shared\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x06R\x05until\x12\x18\n" +
+	"\astopped\x18\x03 \x01(\x06R\astopped\x12\x19\n" +
+	"\bgiven_up\x18\x04 \x01(\x04R\agivenUp\"\x13\n" +
 	"\x11GetStandbyRequest\"\xe9\x01\n" +
 	"\x15PromoteStandbyRequest\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x1d\n" +
@@ -515,9 +725,10 @@ const file_api_standby_proto_rawDesc = "" +
 	"\aLOADING\x10\x01\x12\r\n" +
 	"\tFOLLOWING\x10\x02\x12\r\n" +
 	"\tPROMOTING\x10\x03\x12\f\n" +
-	"\bPROMOTED\x10\x042\xe3\x01\n" +
+	"\bPROMOTED\x10\x042\xb9\x02\n" +
 	"\aStandby\x12@\n" +
-	"\fStartStandby\x12\x1f.waybill.v1.StartStandbyRequest\x1a\x0f.waybill.v1.Job\x12F\n" +
+	"\fStartStandby\x12\x1f.waybill.v1.StartStandbyRequest\x1a\x0f.waybill.v1.Job\x12T\n" +
+	"\rPrepareRejoin\x12 .waybill.v1.PrepareRejoinRequest\x1a!.waybill.v1.PrepareRejoinResponse\x12F\n" +
 	"\n" +
 	"GetStandby\x12\x1d.waybill.v1.GetStandbyRequest\x1a\x19.waybill.v1.StandbyStatus\x12N\n" +
 	"\x0ePromoteStandby\x12!.waybill.v1.PromoteStandbyRequest\x1a\x19.waybill.v1.StandbyStatus2M\n" +
@@ -537,36 +748,43 @@ func file_api_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_api_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_standby_proto_goTypes = []any{
 	(PromoteStandbyRequest_Mode)(0), // 0: waybill.v1.PromoteStandbyRequest.Mode
 	(StandbyStatus_State)(0),        // 1: waybill.v1.StandbyStatus.State
 	(*UnfenceRequest)(nil),          // 2: waybill.v1.UnfenceRequest
 	(*UnfenceResponse)(nil),         // 3: waybill.v1.UnfenceResponse
 	(*StartStandbyRequest)(nil),     // 4: waybill.v1.StartStandbyRequest
-	(*GetStandbyRequest)(nil),       // 5: waybill.v1.GetStandbyRequest
-	(*PromoteStandbyRequest)(nil),   // 6: waybill.v1.PromoteStandbyRequest
-	(*StandbyStatus)(nil),           // 7: waybill.v1.StandbyStatus
-	(*Error)(nil),                   // 8: waybill.v1.Error
-	(*Job)(nil),                     // 9: waybill.v1.Job
+	(*PrepareRejoinRequest)(nil),    // 5: waybill.v1.PrepareRejoinRequest
+	(*PrepareRejoinResponse)(nil),   // 6: waybill.v1.PrepareRejoinResponse
+	(*Rejoin)(nil),                  // 7: waybill.v1.Rejoin
+	(*GetStandbyRequest)(nil),       // 8: waybill.v1.GetStandbyRequest
+	(*PromoteStandbyRequest)(nil),   // 9: waybill.v1.PromoteStandbyRequest
+	(*StandbyStatus)(nil),           // 10: waybill.v1.StandbyStatus
+	(*Error)(nil),                   // 11: waybill.v1.Error
+	(*Job)(nil),                     // 12: waybill.v1.Job
 }
 var file_api_standby_proto_depIdxs = []int32{
-	0, // 0: waybill.v1.PromoteStandbyRequest.mode:type_name -> waybill.v1.PromoteStandbyRequest.Mode
-	1, // 1: waybill.v1.StandbyStatus.state:type_name -> waybill.v1.StandbyStatus.State
-	8, // 2: waybill.v1.StandbyStatus.problem:type_name -> waybill.v1.Error
-	4, // 3: waybill.v1.Standby.StartStandby:input_type -> waybill.v1.StartStandbyRequest
-	5, // 4: waybill.v1.Standby.GetStandby:input_type -> waybill.v1.GetStandbyRequest
-	6, // 5: waybill.v1.Standby.PromoteStandby:input_type -> waybill.v1.PromoteStandbyRequest
-	2, // 6: waybill.v1.Primary.Unfence:input_type -> waybill.v1.UnfenceRequest
-	9, // 7: waybill.v1.Standby.StartStandby:output_type -> waybill.v1.Job
-	7, // 8: waybill.v1.Standby.GetStandby:output_type -> waybill.v1.StandbyStatus
-	7, // 9: waybill.v1.Standby.PromoteStandby:output_type -> waybill.v1.StandbyStatus
-	3, // 10: waybill.v1.Primary.Unfence:output_type -> waybill.v1.UnfenceResponse
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7,  // 0: waybill.v1.StartStandbyRequest.rejoin:type_name -> waybill.v1.Rejoin
+	7,  // 1: waybill.v1.PrepareRejoinResponse.rejoin:type_name -> waybill.v1.Rejoin
+	0,  // 2: waybill.v1.PromoteStandbyRequest.mode:type_name -> waybill.v1.PromoteStandbyRequest.Mode
+	1,  // 3: waybill.v1.StandbyStatus.state:type_name -> waybill.v1.StandbyStatus.State
+	11, // 4: waybill.v1.StandbyStatus.problem:type_name -> waybill.v1.Error
+	4,  // 5: waybill.v1.Standby.StartStandby:input_type -> waybill.v1.StartStandbyRequest
+	5,  // 6: waybill.v1.Standby.PrepareRejoin:input_type -> waybill.v1.PrepareRejoinRequest
+	8,  // 7: waybill.v1.Standby.GetStandby:input_type -> waybill.v1.GetStandbyRequest
+	9,  // 8: waybill.v1.Standby.PromoteStandby:input_type -> waybill.v1.PromoteStandbyRequest
+	2,  // 9: waybill.v1.Primary.Unfence:input_type -> waybill.v1.UnfenceRequest
+	12, // 10: waybill.v1.Standby.StartStandby:output_type -> waybill.v1.Job
+	6,  // 11: waybill.v1.Standby.PrepareRejoin:output_type -> waybill.v1.PrepareRejoinResponse
+	10, // 12: waybill.v1.Standby.GetStandby:output_type -> waybill.v1.StandbyStatus
+	10, // 13: waybill.v1.Standby.PromoteStandby:output_type -> waybill.v1.StandbyStatus
+	3,  // 14: waybill.v1.Primary.Unfence:output_type -> waybill.v1.UnfenceResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_standby_proto_init() }
@@ -582,7 +800,7 @@ func file_api_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_standby_proto_rawDesc), len(file_api_standby_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Standby_StartStandby_FullMethodName   = "/waybill.v1.Standby/StartStandby"
+	Standby_PrepareRejoin_FullMethodName  = "/waybill.v1.Standby/PrepareRejoin"
 	Standby_GetStandby_FullMethodName     = "/waybill.v1.Standby/GetStandby"
 	Standby_PromoteStandby_FullMethodName = "/waybill.v1.Standby/PromoteStandby"
 )
@@ -32,6 +33,8 @@ const (
 type StandbyClient interface {
 	// StartStandby starts the job that follows the chain until the promotion. Repeating it starts nothing new.
 	StartStandby(ctx context.Context, in *StartStandbyRequest, opts ...grpc.CallOption) (*Job, error)
+	// PrepareRejoin proves which time the cluster shares with a backup and, if asked to, stops the cluster's writes. Repeat it until it is ready.
+	PrepareRejoin(ctx context.Context, in *PrepareRejoinRequest, opts ...grpc.CallOption) (*PrepareRejoinResponse, error)
 	// GetStandby fails with NOT_FOUND if the cluster neither is a standby nor was one.
 	GetStandby(ctx context.Context, in *GetStandbyRequest, opts ...grpc.CallOption) (*StandbyStatus, error)
 	// PromoteStandby orders a promotion, and returns at once. Repeat it until the state is PROMOTED, or it fails with
@@ -51,6 +54,16 @@ func (c *standbyClient) StartStandby(ctx context.Context, in *StartStandbyReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Job)
 	err := c.cc.Invoke(ctx, Standby_StartStandby_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *standbyClient) PrepareRejoin(ctx context.Context, in *PrepareRejoinRequest, opts ...grpc.CallOption) (*PrepareRejoinResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrepareRejoinResponse)
+	err := c.cc.Invoke(ctx, Standby_PrepareRejoin_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +98,8 @@ func (c *standbyClient) PromoteStandby(ctx context.Context, in *PromoteStandbyRe
 type StandbyServer interface {
 	// StartStandby starts the job that follows the chain until the promotion. Repeating it starts nothing new.
 	StartStandby(context.Context, *StartStandbyRequest) (*Job, error)
+	// PrepareRejoin proves which time the cluster shares with a backup and, if asked to, stops the cluster's writes. Repeat it until it is ready.
+	PrepareRejoin(context.Context, *PrepareRejoinRequest) (*PrepareRejoinResponse, error)
 	// GetStandby fails with NOT_FOUND if the cluster neither is a standby nor was one.
 	GetStandby(context.Context, *GetStandbyRequest) (*StandbyStatus, error)
 	// PromoteStandby orders a promotion, and returns at once. Repeat it until the state is PROMOTED, or it fails with
@@ -102,6 +117,9 @@ type UnimplementedStandbyServer struct{}
 
 func (UnimplementedStandbyServer) StartStandby(context.Context, *StartStandbyRequest) (*Job, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartStandby not implemented")
+}
+func (UnimplementedStandbyServer) PrepareRejoin(context.Context, *PrepareRejoinRequest) (*PrepareRejoinResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareRejoin not implemented")
 }
 func (UnimplementedStandbyServer) GetStandby(context.Context, *GetStandbyRequest) (*StandbyStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStandby not implemented")
@@ -144,6 +162,24 @@ func _Standby_StartStandby_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StandbyServer).StartStandby(ctx, req.(*StartStandbyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Standby_PrepareRejoin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareRejoinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StandbyServer).PrepareRejoin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Standby_PrepareRejoin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StandbyServer).PrepareRejoin(ctx, req.(*PrepareRejoinRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -194,6 +230,10 @@ var Standby_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StartStandby",
 			Handler:    _Standby_StartStandby_Handler,
+		},
+		{
+			MethodName: "PrepareRejoin",
+			Handler:    _Standby_PrepareRejoin_Handler,
 		},
 		{
 			MethodName: "GetStandby",

@@ -72,7 +72,7 @@ func (x Ref_Codec) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ref_Codec.Descriptor instead.
 func (Ref_Codec) EnumDescriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Span is the keys from start up to, but not including, end.
@@ -204,7 +204,9 @@ type Manifest struct {
 	// The cluster had run without a stop of all its nodes since this time, when the link was witnessed.
 	RunBegan uint64 `protobuf:"fixed64,140,opt,name=run_began,json=runBegan,proto3" json:"run_began,omitempty"`
 	// The cluster has taken some of scope over from another, which may give the times before this one too.
-	SharedUntil   uint64 `protobuf:"fixed64,141,opt,name=shared_until,json=sharedUntil,proto3" json:"shared_until,omitempty"`
+	SharedUntil uint64 `protobuf:"fixed64,141,opt,name=shared_until,json=sharedUntil,proto3" json:"shared_until,omitempty"`
+	// Set if the cluster had all of another's keys when it took over, and that was no drill.
+	Origin        *Origin `protobuf:"bytes,150,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,92 @@ func (x *Manifest) GetSharedUntil() uint64 {
 	return 0
 }
 
+func (x *Manifest) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Origin says whose history a promoted standby goes on from. Its state just after Manifest.own_from is that one's at as_of.
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AsOf  uint64                 `protobuf:"fixed64,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The backup that it followed: its cluster, that one's own URL for it, and the last link that any version came from.
+	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Url     string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	Link    []byte `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
+	// The time up to which that link was read.
+	End           uint64 `protobuf:"fixed64,5,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Origin) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Origin) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Origin) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Origin) GetLink() []byte {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *Origin) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Event is as `waybill events` shows it. Its timestamp and node tell it from all others.
 type Event struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -540,7 +628,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +640,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[2]
+	mi := &file_api_chainpb_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +653,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{2}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Event) GetTimestamp() uint64 {
@@ -615,7 +703,7 @@ type RunEnd struct {
 
 func (x *RunEnd) Reset() {
 	*x = RunEnd{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +715,7 @@ func (x *RunEnd) String() string {
 func (*RunEnd) ProtoMessage() {}
 
 func (x *RunEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[3]
+	mi := &file_api_chainpb_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +728,7 @@ func (x *RunEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunEnd.ProtoReflect.Descriptor instead.
 func (*RunEnd) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{3}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RunEnd) GetStore() uint32 {
@@ -676,7 +764,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +776,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[4]
+	mi := &file_api_chainpb_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +789,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{4}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fingerprint) GetRows() uint64 {
@@ -740,7 +828,7 @@ type Setup struct {
 
 func (x *Setup) Reset() {
 	*x = Setup{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +840,7 @@ func (x *Setup) String() string {
 func (*Setup) ProtoMessage() {}
 
 func (x *Setup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[5]
+	mi := &file_api_chainpb_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +853,7 @@ func (x *Setup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setup.ProtoReflect.Descriptor instead.
 func (*Setup) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{5}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Setup) GetSettings() []*Setting {
@@ -810,7 +898,7 @@ type IndexDefinition struct {
 
 func (x *IndexDefinition) Reset() {
 	*x = IndexDefinition{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +910,7 @@ func (x *IndexDefinition) String() string {
 func (*IndexDefinition) ProtoMessage() {}
 
 func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[6]
+	mi := &file_api_chainpb_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +923,7 @@ func (x *IndexDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDefinition.ProtoReflect.Descriptor instead.
 func (*IndexDefinition) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{6}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexDefinition) GetName() string {
@@ -879,7 +967,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +979,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[7]
+	mi := &file_api_chainpb_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +992,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{7}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -945,7 +1033,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1045,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[8]
+	mi := &file_api_chainpb_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1058,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{8}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Setting) GetName() string {
@@ -1003,7 +1091,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1103,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[9]
+	mi := &file_api_chainpb_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1116,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{9}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Schedule) GetUrl() string {
@@ -1090,7 +1178,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1190,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[10]
+	mi := &file_api_chainpb_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1203,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{10}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tip) GetChain() uint32 {
@@ -1182,7 +1270,7 @@ type Merged struct {
 
 func (x *Merged) Reset() {
 	*x = Merged{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1282,7 @@ func (x *Merged) String() string {
 func (*Merged) ProtoMessage() {}
 
 func (x *Merged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[11]
+	mi := &file_api_chainpb_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1295,7 @@ func (x *Merged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merged.ProtoReflect.Descriptor instead.
 func (*Merged) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{11}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Merged) GetChain() uint32 {
@@ -1298,7 +1386,7 @@ type Expired struct {
 
 func (x *Expired) Reset() {
 	*x = Expired{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1398,7 @@ func (x *Expired) String() string {
 func (*Expired) ProtoMessage() {}
 
 func (x *Expired) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[12]
+	mi := &file_api_chainpb_chain_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1411,7 @@ func (x *Expired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expired.ProtoReflect.Descriptor instead.
 func (*Expired) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{12}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Expired) GetJobs() []uint64 {
@@ -1379,7 +1467,7 @@ type Flaw struct {
 
 func (x *Flaw) Reset() {
 	*x = Flaw{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1479,7 @@ func (x *Flaw) String() string {
 func (*Flaw) ProtoMessage() {}
 
 func (x *Flaw) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[13]
+	mi := &file_api_chainpb_chain_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1492,7 @@ func (x *Flaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flaw.ProtoReflect.Descriptor instead.
 func (*Flaw) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{13}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Flaw) GetJob() uint64 {
@@ -1457,7 +1545,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1557,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[14]
+	mi := &file_api_chainpb_chain_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1570,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{14}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pin) GetChain() uint32 {
@@ -1524,7 +1612,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1624,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[15]
+	mi := &file_api_chainpb_chain_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1637,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{15}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Promotion) GetCluster() string {
@@ -1589,7 +1677,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1689,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[16]
+	mi := &file_api_chainpb_chain_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1702,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{16}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetImport() uint64 {
@@ -1700,7 +1788,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1800,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[17]
+	mi := &file_api_chainpb_chain_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1813,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{17}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ref) GetStart() []byte {
@@ -1815,7 +1903,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1915,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[18]
+	mi := &file_api_chainpb_chain_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1928,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{18}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Index) GetRefs() []*Ref {
@@ -1861,7 +1949,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1961,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[19]
+	mi := &file_api_chainpb_chain_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1974,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{19}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Head) GetManifest() []byte {
@@ -1906,7 +1994,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[20]
+	mi := &file_api_chainpb_chain_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2006,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[20]
+	mi := &file_api_chainpb_chain_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2019,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{20}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Owner) GetCluster() string {
@@ -1967,7 +2055,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[21]
+	mi := &file_api_chainpb_chain_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2067,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[21]
+	mi := &file_api_chainpb_chain_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2080,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{21}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Plan) GetAsOf() uint64 {
@@ -2092,7 +2180,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[22]
+	mi := &file_api_chainpb_chain_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2192,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[22]
+	mi := &file_api_chainpb_chain_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2205,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{22}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Layer) GetStart() uint64 {
@@ -2154,7 +2242,7 @@ type Reverted struct {
 
 func (x *Reverted) Reset() {
 	*x = Reverted{}
-	mi := &file_api_chainpb_chain_proto_msgTypes[23]
+	mi := &file_api_chainpb_chain_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2254,7 @@ func (x *Reverted) String() string {
 func (*Reverted) ProtoMessage() {}
 
 func (x *Reverted) ProtoReflect() protoreflect.Message {
-	mi := &file_api_chainpb_chain_proto_msgTypes[23]
+	mi := &file_api_chainpb_chain_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2267,7 @@ func (x *Reverted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reverted.ProtoReflect.Descriptor instead.
 func (*Reverted) Descriptor() ([]byte, []int) {
-	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{23}
+	return file_api_chainpb_chain_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reverted) GetAfter() uint64 {
@@ -2210,8 +2298,7 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\x17api/chainpb/chain.proto\x12\rwaybill.chain\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xd0\n" +
-	"\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x80\v\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\rR\x05chain\x12\x12\n" +
@@ -2260,8 +2347,15 @@ const file_api_chainpb_chain_proto_rawDesc = "" +
 	"\bown_from\x18} \x01(\x06H\x00R\aownFrom\x88\x01\x01\x12\x1c\n" +
 	"\tfence_url\x18\x82\x01 \x01(\tR\bfenceUrl\x12\x1c\n" +
 	"\trun_began\x18\x8c\x01 \x01(\x06R\brunBegan\x12\"\n" +
-	"\fshared_until\x18\x8d\x01 \x01(\x06R\vsharedUntilB\v\n" +
-	"\t_own_from\"\x7f\n" +
+	"\fshared_until\x18\x8d\x01 \x01(\x06R\vsharedUntil\x12.\n" +
+	"\x06origin\x18\x96\x01 \x01(\v2\x15.waybill.chain.OriginR\x06originB\v\n" +
+	"\t_own_from\"o\n" +
+	"\x06Origin\x12\x13\n" +
+	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\x12\n" +
+	"\x04link\x18\x04 \x01(\fR\x04link\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\x06R\x03end\"\x7f\n" +
 	"\x05Event\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -2420,68 +2514,70 @@ func file_api_chainpb_chain_proto_rawDescGZIP() []byte {
 }
 
 var file_api_chainpb_chain_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_chainpb_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_chainpb_chain_proto_goTypes = []any{
 	(Ref_Codec)(0),          // 0: waybill.chain.Ref.Codec
 	(*Span)(nil),            // 1: waybill.chain.Span
 	(*Manifest)(nil),        // 2: waybill.chain.Manifest
-	(*Event)(nil),           // 3: waybill.chain.Event
-	(*RunEnd)(nil),          // 4: waybill.chain.RunEnd
-	(*Fingerprint)(nil),     // 5: waybill.chain.Fingerprint
-	(*Setup)(nil),           // 6: waybill.chain.Setup
-	(*IndexDefinition)(nil), // 7: waybill.chain.IndexDefinition
-	(*Revocation)(nil),      // 8: waybill.chain.Revocation
-	(*Setting)(nil),         // 9: waybill.chain.Setting
-	(*Schedule)(nil),        // 10: waybill.chain.Schedule
-	(*Tip)(nil),             // 11: waybill.chain.Tip
-	(*Merged)(nil),          // 12: waybill.chain.Merged
-	(*Expired)(nil),         // 13: waybill.chain.Expired
-	(*Flaw)(nil),            // 14: waybill.chain.Flaw
-	(*Pin)(nil),             // 15: waybill.chain.Pin
-	(*Promotion)(nil),       // 16: waybill.chain.Promotion
-	(*Outcome)(nil),         // 17: waybill.chain.Outcome
-	(*Ref)(nil),             // 18: waybill.chain.Ref
-	(*Index)(nil),           // 19: waybill.chain.Index
-	(*Head)(nil),            // 20: waybill.chain.Head
-	(*Owner)(nil),           // 21: waybill.chain.Owner
-	(*Plan)(nil),            // 22: waybill.chain.Plan
-	(*Layer)(nil),           // 23: waybill.chain.Layer
-	(*Reverted)(nil),        // 24: waybill.chain.Reverted
+	(*Origin)(nil),          // 3: waybill.chain.Origin
+	(*Event)(nil),           // 4: waybill.chain.Event
+	(*RunEnd)(nil),          // 5: waybill.chain.RunEnd
+	(*Fingerprint)(nil),     // 6: waybill.chain.Fingerprint
+	(*Setup)(nil),           // 7: waybill.chain.Setup
+	(*IndexDefinition)(nil), // 8: waybill.chain.IndexDefinition
+	(*Revocation)(nil),      // 9: waybill.chain.Revocation
+	(*Setting)(nil),         // 10: waybill.chain.Setting
+	(*Schedule)(nil),        // 11: waybill.chain.Schedule
+	(*Tip)(nil),             // 12: waybill.chain.Tip
+	(*Merged)(nil),          // 13: waybill.chain.Merged
+	(*Expired)(nil),         // 14: waybill.chain.Expired
+	(*Flaw)(nil),            // 15: waybill.chain.Flaw
+	(*Pin)(nil),             // 16: waybill.chain.Pin
+	(*Promotion)(nil),       // 17: waybill.chain.Promotion
+	(*Outcome)(nil),         // 18: waybill.chain.Outcome
+	(*Ref)(nil),             // 19: waybill.chain.Ref
+	(*Index)(nil),           // 20: waybill.chain.Index
+	(*Head)(nil),            // 21: waybill.chain.Head
+	(*Owner)(nil),           // 22: waybill.chain.Owner
+	(*Plan)(nil),            // 23: waybill.chain.Plan
+	(*Layer)(nil),           // 24: waybill.chain.Layer
+	(*Reverted)(nil),        // 25: waybill.chain.Reverted
 }
 var file_api_chainpb_chain_proto_depIdxs = []int32{
 	1,  // 0: waybill.chain.Manifest.scope:type_name -> waybill.chain.Span
 	1,  // 1: waybill.chain.Manifest.introduced:type_name -> waybill.chain.Span
-	17, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
-	18, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
-	11, // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
-	24, // 5: waybill.chain.Manifest.reverted:type_name -> waybill.chain.Reverted
-	5,  // 6: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
-	6,  // 7: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
-	4,  // 8: waybill.chain.Manifest.run_ends:type_name -> waybill.chain.RunEnd
-	3,  // 9: waybill.chain.Manifest.events:type_name -> waybill.chain.Event
-	9,  // 10: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
-	10, // 11: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
-	8,  // 12: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
-	7,  // 13: waybill.chain.Setup.indexes:type_name -> waybill.chain.IndexDefinition
-	1,  // 14: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
-	1,  // 15: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
-	18, // 16: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
-	1,  // 17: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
-	0,  // 18: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
-	18, // 19: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
-	1,  // 20: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
-	17, // 21: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
-	23, // 22: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
-	23, // 23: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
-	6,  // 24: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
-	5,  // 25: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
-	1,  // 26: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
-	18, // 27: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 2: waybill.chain.Manifest.ledger:type_name -> waybill.chain.Outcome
+	19, // 3: waybill.chain.Manifest.root:type_name -> waybill.chain.Ref
+	12, // 4: waybill.chain.Manifest.earlier:type_name -> waybill.chain.Tip
+	25, // 5: waybill.chain.Manifest.reverted:type_name -> waybill.chain.Reverted
+	6,  // 6: waybill.chain.Manifest.fingerprint:type_name -> waybill.chain.Fingerprint
+	7,  // 7: waybill.chain.Manifest.setup:type_name -> waybill.chain.Setup
+	5,  // 8: waybill.chain.Manifest.run_ends:type_name -> waybill.chain.RunEnd
+	4,  // 9: waybill.chain.Manifest.events:type_name -> waybill.chain.Event
+	3,  // 10: waybill.chain.Manifest.origin:type_name -> waybill.chain.Origin
+	10, // 11: waybill.chain.Setup.settings:type_name -> waybill.chain.Setting
+	11, // 12: waybill.chain.Setup.schedules:type_name -> waybill.chain.Schedule
+	9,  // 13: waybill.chain.Setup.revocations:type_name -> waybill.chain.Revocation
+	8,  // 14: waybill.chain.Setup.indexes:type_name -> waybill.chain.IndexDefinition
+	1,  // 15: waybill.chain.Schedule.span:type_name -> waybill.chain.Span
+	1,  // 16: waybill.chain.Tip.scope:type_name -> waybill.chain.Span
+	19, // 17: waybill.chain.Merged.root:type_name -> waybill.chain.Ref
+	1,  // 18: waybill.chain.Flaw.span:type_name -> waybill.chain.Span
+	0,  // 19: waybill.chain.Ref.codec:type_name -> waybill.chain.Ref.Codec
+	19, // 20: waybill.chain.Index.refs:type_name -> waybill.chain.Ref
+	1,  // 21: waybill.chain.Plan.spans:type_name -> waybill.chain.Span
+	18, // 22: waybill.chain.Plan.ledger:type_name -> waybill.chain.Outcome
+	24, // 23: waybill.chain.Plan.layers:type_name -> waybill.chain.Layer
+	24, // 24: waybill.chain.Plan.originals:type_name -> waybill.chain.Layer
+	7,  // 25: waybill.chain.Plan.setup:type_name -> waybill.chain.Setup
+	6,  // 26: waybill.chain.Plan.fingerprint:type_name -> waybill.chain.Fingerprint
+	1,  // 27: waybill.chain.Layer.spans:type_name -> waybill.chain.Span
+	19, // 28: waybill.chain.Layer.root:type_name -> waybill.chain.Ref
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_chainpb_chain_proto_init() }
@@ -2490,14 +2586,14 @@ func file_api_chainpb_chain_proto_init() {
 		return
 	}
 	file_api_chainpb_chain_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_chainpb_chain_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_chainpb_chain_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_chainpb_chain_proto_rawDesc), len(file_api_chainpb_chain_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,7 +95,11 @@ type StandbyPolicy struct {
 	// Set with promoted, from protocol 6 on: the order whose terms were met.
 	Obeyed *api.PromoteStandbyRequest `protobuf:"bytes,8,opt,name=obeyed,proto3" json:"obeyed,omitempty"`
 	// Set with promoted: the fence that it has left, if any.
-	Fence         *chainpb.Word `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *chainpb.Word `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Set if the job has taken a cluster with rows back. It cannot be undone.
+	Rejoin *api.Rejoin `protobuf:"bytes,10,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
+	// Where in its backup the cluster was at the rejoin or, once that is set, at promoted.
+	Place         *StandbyCheckpoint `protobuf:"bytes,11,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +197,20 @@ func (x *StandbyPolicy) GetFence() *chainpb.Word {
 	return nil
 }
 
+func (x *StandbyPolicy) GetRejoin() *api.Rejoin {
+	if x != nil {
+		return x.Rejoin
+	}
+	return nil
+}
+
+func (x *StandbyPolicy) GetPlace() *StandbyCheckpoint {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
 // Stop is the latest time that a primary stopped its writes for a standby.
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -201,7 +219,7 @@ type Stop struct {
 	Since uint64 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
 	// The stops that began up to this time are over.
 	Lifted uint64 `protobuf:"fixed64,3,opt,name=lifted,proto3" json:"lifted,omitempty"`
-	// The word that caused it, and where that lies.
+	// The word that caused it, and where that lies. A stop for a rejoin has no URL, and a word with only the shared time as its end.
 	Url  string        `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
 	Word *chainpb.Word `protobuf:"bytes,5,opt,name=word,proto3" json:"word,omitempty"`
 	// If not zero, all ranges have stored the stop, and no commit lies after this time.
@@ -333,7 +351,11 @@ type StandbyCheckpoint struct {
 	// Set with promoting: the fence that it has left, if any.
 	Fence *chainpb.Word `protobuf:"bytes,25,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The primary looks at this very URL, and not at one that this is a copy of: a link names it, or the primary has answered here.
-	SharesUrl     bool `protobuf:"varint,26,opt,name=shares_url,json=sharesUrl,proto3" json:"shares_url,omitempty"`
+	SharesUrl bool `protobuf:"varint,26,opt,name=shares_url,json=sharesUrl,proto3" json:"shares_url,omitempty"`
+	// The primary's own URL for the backup, as its links give it.
+	PrimaryUrl string `protobuf:"bytes,28,opt,name=primary_url,json=primaryUrl,proto3" json:"primary_url,omitempty"`
+	// Set until a rejoin has removed all that it gives up.
+	GivingUp      *api.Rejoin `protobuf:"bytes,27,opt,name=giving_up,json=givingUp,proto3" json:"giving_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +516,20 @@ func (x *StandbyCheckpoint) GetSharesUrl() bool {
 	return false
 }
 
+func (x *StandbyCheckpoint) GetPrimaryUrl() string {
+	if x != nil {
+		return x.PrimaryUrl
+	}
+	return ""
+}
+
+func (x *StandbyCheckpoint) GetGivingUp() *api.Rejoin {
+	if x != nil {
+		return x.GivingUp
+	}
+	return nil
+}
+
 // Mirror has a unit of a restore store versions under their own timestamps, in a standby.
 type Mirror struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -553,7 +589,7 @@ var File_api_wire_standby_proto protoreflect.FileDescriptor
 
 const file_api_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x1aapi/chainpb/handover.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xcb\x02\n" +
+	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x1aapi/chainpb/handover.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xae\x03\n" +
 	"\rStandbyPolicy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x12\x10\n" +
@@ -563,7 +599,10 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\x05order\x18\x06 \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x05order\x12+\n" +
 	"\arefusal\x18\a \x01(\v2\x11.waybill.v1.ErrorR\arefusal\x129\n" +
 	"\x06obeyed\x18\b \x01(\v2!.waybill.v1.PromoteStandbyRequestR\x06obeyed\x12)\n" +
-	"\x05fence\x18\t \x01(\v2\x13.waybill.chain.WordR\x05fence\"\xa6\x02\n" +
+	"\x05fence\x18\t \x01(\v2\x13.waybill.chain.WordR\x05fence\x12*\n" +
+	"\x06rejoin\x18\n" +
+	" \x01(\v2\x12.waybill.v1.RejoinR\x06rejoin\x125\n" +
+	"\x05place\x18\v \x01(\v2\x1f.waybill.wire.StandbyCheckpointR\x05place\"\xa6\x02\n" +
 	"\x04Stop\x12.\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.waybill.wire.Stop.PhaseR\x05phase\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x16\n" +
@@ -580,7 +619,7 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\bSTOPPING\x10\x01\x12\v\n" +
 	"\aOFFERED\x10\x02\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x03\"\xf6\x04\n" +
+	"\x06FENCED\x10\x03\"\xc8\x05\n" +
 	"\x11StandbyCheckpoint\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\x06R\bcomplete\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x06R\aapplied\x12)\n" +
@@ -603,7 +642,10 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\fheeds_fences\x18\x18 \x01(\bR\vheedsFences\x12)\n" +
 	"\x05fence\x18\x19 \x01(\v2\x13.waybill.chain.WordR\x05fence\x12\x1d\n" +
 	"\n" +
-	"shares_url\x18\x1a \x01(\bR\tsharesUrl\"S\n" +
+	"shares_url\x18\x1a \x01(\bR\tsharesUrl\x12\x1f\n" +
+	"\vprimary_url\x18\x1c \x01(\tR\n" +
+	"primaryUrl\x12/\n" +
+	"\tgiving_up\x18\x1b \x01(\v2\x12.waybill.v1.RejoinR\bgivingUp\"S\n" +
 	"\x06Mirror\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x123\n" +
 	"\n" +
@@ -633,29 +675,33 @@ var file_api_wire_standby_proto_goTypes = []any{
 	(*api.PromoteStandbyRequest)(nil), // 5: waybill.v1.PromoteStandbyRequest
 	(*api.Error)(nil),                 // 6: waybill.v1.Error
 	(*chainpb.Word)(nil),              // 7: waybill.chain.Word
-	(*chainpb.Span)(nil),              // 8: waybill.chain.Span
-	(*chainpb.Tip)(nil),               // 9: waybill.chain.Tip
-	(*chainpb.Plan)(nil),              // 10: waybill.chain.Plan
+	(*api.Rejoin)(nil),                // 8: waybill.v1.Rejoin
+	(*chainpb.Span)(nil),              // 9: waybill.chain.Span
+	(*chainpb.Tip)(nil),               // 10: waybill.chain.Tip
+	(*chainpb.Plan)(nil),              // 11: waybill.chain.Plan
 }
 var file_api_wire_standby_proto_depIdxs = []int32{
 	5,  // 0: waybill.wire.StandbyPolicy.order:type_name -> waybill.v1.PromoteStandbyRequest
 	6,  // 1: waybill.wire.StandbyPolicy.refusal:type_name -> waybill.v1.Error
 	5,  // 2: waybill.wire.StandbyPolicy.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
 	7,  // 3: waybill.wire.StandbyPolicy.fence:type_name -> waybill.chain.Word
-	0,  // 4: waybill.wire.Stop.phase:type_name -> waybill.wire.Stop.Phase
-	7,  // 5: waybill.wire.Stop.word:type_name -> waybill.chain.Word
-	8,  // 6: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
-	9,  // 7: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
-	6,  // 8: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
-	5,  // 9: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
-	8,  // 10: waybill.wire.StandbyCheckpoint.widened:type_name -> waybill.chain.Span
-	7,  // 11: waybill.wire.StandbyCheckpoint.fence:type_name -> waybill.chain.Word
-	10, // 12: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 4: waybill.wire.StandbyPolicy.rejoin:type_name -> waybill.v1.Rejoin
+	3,  // 5: waybill.wire.StandbyPolicy.place:type_name -> waybill.wire.StandbyCheckpoint
+	0,  // 6: waybill.wire.Stop.phase:type_name -> waybill.wire.Stop.Phase
+	7,  // 7: waybill.wire.Stop.word:type_name -> waybill.chain.Word
+	9,  // 8: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
+	10, // 9: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
+	6,  // 10: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
+	5,  // 11: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
+	9,  // 12: waybill.wire.StandbyCheckpoint.widened:type_name -> waybill.chain.Span
+	7,  // 13: waybill.wire.StandbyCheckpoint.fence:type_name -> waybill.chain.Word
+	8,  // 14: waybill.wire.StandbyCheckpoint.giving_up:type_name -> waybill.v1.Rejoin
+	11, // 15: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_standby_proto_init() }

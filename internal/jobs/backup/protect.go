@@ -72,6 +72,11 @@ func newHolds(running []*wire.JobRecord, chains map[string]*wire.Protection, now
 	return holds, nil
 }
 
+// From adds the state of all keys at a time, and every version since.
+func (holds Holds) From(at hlc.Timestamp) Holds {
+	return append(holds, hold{span.Set{keys.BackedUp}, at})
+}
+
 // Limit returns how far the oldest readable time of s may rise, which is wanted at most.
 func (holds Holds) Limit(s span.Span, wanted hlc.Timestamp) hlc.Timestamp {
 	for _, h := range holds {

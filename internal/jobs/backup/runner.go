@@ -56,6 +56,8 @@ type run struct {
 	sharedUntil hlc.Timestamp
 	// ownFrom is where the cluster's own times begin, if it is a promoted standby.
 	ownFrom hlc.Timestamp
+	// standby is that of the cluster's policy, or nil.
+	standby *wire.StandbyPolicy
 	// reached is how far the logs of those ranges had come (F3).
 	reached feedcursor.Proof
 }
@@ -113,6 +115,11 @@ func (r runner) backUp(ctx context.Context, run *run) ([]byte, error) {
 	}
 	result := link.Public(run.location.Key)
 	result.Without = run.without()
+	if opensAtPromotion(link.Manifest) {
+		if result, err = run.bringUpToDate(ctx, result); err != nil {
+			return nil, err
+		}
+	}
 	return result.MarshalVT()
 }
 
@@ -171,7 +178,11 @@ func (r *run) load(ctx context.Context) (catalog chain.Part, err error) {
 	if r.published, err = readProtection(ctx, r.DB, r.location); err != nil {
 		return nil, err
 	}
-	if r.ownFrom, err = OwnFrom(ctx, r.DB, r.ReadPolicy); err != nil {
+	if r.ownFrom, err = OwnFrom(ctx, r.DB, func(ctx context.Context) (*wire.Policy, error) {
+		p, err := r.ReadPolicy(ctx)
+		r.standby = p.GetStandby()
+		return p, err
+	}); err != nil {
 		return nil, err
 	}
 	// The chain before the newest may end later. Older ones have no say unless there is damage, and a URL may hold
@@ -192,7 +203,7 @@ func (r *run) load(ctx context.Context) (catalog chain.Part, err error) {
 			break
 		}
 	}
-	return catalog, nil
+	return catalog, r.checkNotLeft(catalog)
 }
 
 // addLink fails with ALREADY_EXISTS if another backup extends the chain first.

@@ -9,8 +9,6 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
-	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 const (
@@ -42,19 +40,10 @@ func (r *run) catchUp(ctx context.Context, draft *chainpb.Manifest) error {
 	}
 	r.catchUps++
 	r.handle.Report("backing up the chain's own keys first", 0, 0, "")
-	// Every owner of this job submits the same.
-	req := &api.StartBackupRequest{Job: r.handle.ID() + uint64(r.catchUps), Url: r.req.Url, FullEvery: never}
-	first, err := r.submit(ctx, kind, "to ", req)
-	for err == nil && !first.State.Finished() {
-		if !pace.Sleep(ctx, catchUpEvery) {
-			return ctx.Err()
-		}
-		record, failure := job.Record(ctx, r.DB, req.Job)
-		first, err = record.GetJob(), failure
-	}
+	first, err := r.backUpFirst(ctx, r.catchUps)
 	if err == nil && first.Error != nil {
 		err = fmt.Errorf("job %d had to back up the history that is held for the chain's keys first, unless `waybill backup release` gives that up: %w",
-			req.Job, first.Error)
+			first.Id, first.Error)
 	}
 	if err != nil {
 		return err

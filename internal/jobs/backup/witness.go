@@ -54,6 +54,9 @@ func (r *run) chooseTimes(ctx context.Context, catalog chain.Part, draft *chainp
 	if err != nil {
 		return err
 	}
+	if opensAtPromotion(draft) {
+		now = draft.Start
+	}
 	end := max(now, draft.Start+1, parentEnd+1)
 	r.handle.Report("recording the link in its ranges", 0, 0, "")
 	r.recovered, r.sharedUntil, r.reached = 0, 0, nil

@@ -43,7 +43,7 @@ func (g *Gate) Stop() *wire.Stop {
 
 // FencedAt returns the time as of which a standby has taken over, or zero.
 func (g *Gate) FencedAt() hlc.Timestamp {
-	if stop := g.Stop(); stop.GetPhase() == wire.Stop_FENCED {
+	if stop := g.Stop(); stop.GetPhase() == wire.Stop_FENCED && !ForRejoin(stop) {
 		return stop.Word.End
 	}
 	return 0
@@ -68,6 +68,8 @@ func Describe(stop *wire.Stop) string {
 	switch word := stop.GetWord(); {
 	case stop.GetPhase() == wire.Stop_LIFTED:
 		return "it has stopped them for a standby; see 'waybill status'"
+	case ForRejoin(stop):
+		return "it has stopped them to rejoin a backup as of " + hlc.Format(word.End)
 	case word.Kind == chainpb.Word_FENCE:
 		return fmt.Sprintf("its standby, cluster %.16q, has taken over as of %s, so use that one", word.Standby, hlc.Format(word.End))
 	default:

@@ -90,7 +90,7 @@ func (l *lookout) look(ctx context.Context) (_ *chainpb.Word, err error) {
 		l.heardAt = time.Now()
 	}
 	// A recovery may have given the cluster a new ID.
-	if l.last = last; last.Primary != l.Cluster && (len(last.Key) == 0 || !bytes.Equal(last.Key, *l.key.Load())) {
+	if l.last = last; last.Primary != l.Cluster && (len(last.Key) == 0 || !bytes.Equal(last.Key, *l.key.Load())) || spent(last, l.Gate.policy()) {
 		last = &chainpb.Word{}
 	}
 	if forbidsWrites(last) && l.Gate.policy().GetStop().GetPhase() == wire.Stop_LIFTED {

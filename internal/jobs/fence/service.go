@@ -144,7 +144,7 @@ func (s *Service) held(ctx context.Context) (map[string][]byte, error) {
 	defer cancel()
 	chains, err := backup.Protections(ctx, s.DB)
 	held := map[string][]byte{}
-	if stop := s.Gate.Stop(); stop != nil {
+	if stop := s.Gate.Stop(); stop != nil && !ForRejoin(stop) {
 		held[stop.Url] = stop.Word.Key
 	}
 	for _, p := range chains {

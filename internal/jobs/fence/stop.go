@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // This file has the steps of a stop.
@@ -61,17 +62,17 @@ func (l *lookout) record(ctx context.Context, earlier *wire.Stop, word *chainpb.
 		}
 	// Users' ranges may serve while the cluster's own tables do not.
 	case stop.Phase == wire.Stop_FENCED && !errors.Is(err, errOvertaken) && !l.swept:
-		_, err = l.sweep(ctx, stop.Since)
+		_, err = sweep(ctx, l.DB, stop.Since)
 		l.swept = err == nil
 	}
 	return err
 }
 
 // sweep has every range store a stop, and returns a time after which none has a commit, or can still get one (S13).
-func (s *Service) sweep(ctx context.Context, since hlc.Timestamp) (last hlc.Timestamp, err error) {
+func sweep(ctx context.Context, db *kv.DB, since hlc.Timestamp) (last hlc.Timestamp, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sweepWithin)
 	defer cancel()
-	err = s.DB.Router().Every(ctx, keys.BackedUp, func(part span.Span) *wire.Request {
+	err = db.Router().Every(ctx, keys.BackedUp, func(part span.Span) *wire.Request {
 		return &wire.Request{Key: part.Start, End: part.End, StopWrites: &wire.StopWrites{Since: since}}
 	}, func(_ span.Span, resp *wire.Response) error {
 		last = max(last, resp.Timestamp)
@@ -81,7 +82,7 @@ func (s *Service) sweep(ctx context.Context, since hlc.Timestamp) (last hlc.Time
 }
 
 func (s *Service) stopRanges(ctx context.Context, stop *wire.Stop) error {
-	last, err := s.sweep(ctx, stop.Since)
+	last, err := sweep(ctx, s.DB, stop.Since)
 	if err != nil {
 		return err
 	}
@@ -129,13 +130,13 @@ func (l *lookout) offer(ctx context.Context, stop *wire.Stop, request *chainpb.W
 	return l.reply(ctx, request, &chainpb.Word{Kind: chainpb.Word_STOPPED, End: end})
 }
 
-func (s *Service) lifted(stop *wire.Stop, reason string) *wire.Stop {
-	return &wire.Stop{Since: stop.GetSince(), Lifted: max(stop.GetSince(), stop.GetLifted(), s.DB.Router().Time()), Url: stop.GetUrl(), Word: stop.GetWord(), Reason: reason}
+func lifted(stop *wire.Stop, reason string, now hlc.Timestamp) *wire.Stop {
+	return &wire.Stop{Since: stop.GetSince(), Lifted: max(stop.GetSince(), stop.GetLifted(), now), Url: stop.GetUrl(), Word: stop.GetWord(), Reason: reason}
 }
 
 // lift needs no pass over the ranges, since each goes by its node's policy.
 func (s *Service) lift(ctx context.Context, stop *wire.Stop, reason string) error {
-	err := s.replace(ctx, stop, s.lifted(stop, reason))
+	err := s.replace(ctx, stop, lifted(stop, reason, s.DB.Router().Time()))
 	if err == nil {
 		s.Note("The cluster takes writes again. The switch to its standby is off: " + reason + ".")
 	}

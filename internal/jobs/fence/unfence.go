@@ -23,11 +23,14 @@ func (s *Service) Unfence(ctx context.Context, _ *api.UnfenceRequest) (*api.Unfe
 	var takenBack *wire.Stop
 	for {
 		err := s.EditPolicy(ctx, func(p *wire.Policy) error {
-			if resp.Lifted = p.Stop.GetPhase() != wire.Stop_LIFTED; resp.Lifted && (p.Stop.Since != takenBack.GetSince() || p.Stop.Phase != takenBack.GetPhase()) {
+			if p.Standby.GetRejoin() != nil && !p.Standby.Ended {
+				return api.Errorf(api.Code_REFUSED, "this cluster has rejoined as a standby, so only 'waybill standby promote' has it take writes")
+			}
+			if resp.Lifted = p.Stop.GetPhase() != wire.Stop_LIFTED; resp.Lifted && !ForRejoin(p.Stop) && (p.Stop.Since != takenBack.GetSince() || p.Stop.Phase != takenBack.GetPhase()) {
 				takenBack = p.Stop
 				return errOvertaken
 			}
-			p.Stop = s.lifted(p.Stop, reasonUnfenced)
+			p.Stop = lifted(p.Stop, reasonUnfenced, s.DB.Router().Time())
 			return nil
 		})
 		if err != errOvertaken { //nolint:errorlint // It comes back as it is.

@@ -14,7 +14,7 @@
 // units and merge. But it mirrors each version: it stores it under its own timestamp, with no tag, and so leaves out
 // the rows of imports that the chain does not list as committed (B7).
 //
-//   - S1: A range follows a chain only if it has no version, and then has no other writer until the promotion.
+//   - S1: A range follows a chain only if it has no version, or by S14, and then has no other writer until the promotion.
 //   - S2: A range serves no time up to which some range may lack a version.
 //   - S3: A standby gets every version of a stretch, and none at or below a time that it has declared complete.
 //   - S4: Where a link introduces keys, the standby deletes those that the introduction lacks, and keeps its earlier
@@ -34,6 +34,9 @@
 //   - S12: Unless the operator waives it, a standby takes over only once its fence is the last word at the URL. A
 //     primary that has offered a switch goes on only after another word.
 //   - S13: A stopped range begins no commit, and a switch's last link ends above all that it has.
+//   - S14: A cluster rejoins a chain only at a time up to which every range proves that it has the chain's history.
+//   - S15: A rejoin removes no commit before its caller has saved it, and no range shows a later time while any has one.
+//     The times in between are refused for good.
 //
 // Showing a time (S2, S3). Once all units are done, the job tells every range that the stretch's end is complete, which
 // lets reads name it. Only then does it show that time, which makes it the ranges' present. A reader can thus take one
@@ -60,6 +63,15 @@
 // times up to its own third pass would refuse those of a range that came before it. Commits, feeds and imports ask one
 // question of a range's state, for this period and for a recovery alike (X1, F2, I12). A full backup starts no earlier
 // than that moment, so no chain covers the period.
+//
+// The shared time (S14). A promoted standby keeps its place in the chain, and its ranges their complete time. Its own
+// links name that place as their origin. The old primary's ranges must have witnessed that link, or one that goes on
+// from it (B10). The first link at a URL has only the state at the promotion, so the old primary need not read it.
+//
+// Rejoining (S15). The writes are stopped as for a fence, and the caller saves a feed up to the last commit. The job
+// claims the cluster only under that very stop. In a first pass each range becomes a standby's, fences the imports
+// that committed after the shared time, and erases what lies above that. Only after a second does it take the chain's
+// versions, so a late step of the first erases none of those.
 //
 // Blanks (S11). A link names the periods that have no state: one that a recovery reverted, or for which the cluster
 // stood empty until a restore filled it. A standby tells its ranges of those before it completes the stretch.

@@ -52,6 +52,8 @@ type Config struct {
 	SheetBytes func() int
 	// Has reports whether all members understand a feature.
 	Has func(context.Context, protocol.Feature) (bool, error)
+	// LeaveBackups ends the cluster's own backups, when it rejoins as a standby.
+	LeaveBackups func(context.Context) error
 	// ReadPolicy and EditPolicy reach the cluster's policy, which names its standby.
 	ReadPolicy func(context.Context) (*wire.Policy, error)
 	EditPolicy func(context.Context, func(*wire.Policy) error) error

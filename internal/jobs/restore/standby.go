@@ -44,6 +44,8 @@ type standbyRunner struct{ Config }
 // standby is one owner's work on a standby. Its run restores one stretch of the chain after another.
 type standby struct {
 	*run
+	// rejoin is that of the job's order, or nil.
+	rejoin *api.Rejoin
 	// published says that all ranges show the checkpoint's complete time.
 	published bool
 	// careful makes stretches one link long after a failure, so that the standby stops at the last good time.
@@ -61,7 +63,7 @@ func (r standbyRunner) open(h *job.Handle) (*standby, error) {
 	var req api.StartStandbyRequest
 	saved := &wire.RestoreCheckpoint{}
 	err := errors.Join(req.UnmarshalVT(h.Spec()), saved.UnmarshalVT(h.Checkpoint()))
-	return &standby{run: &run{Config: r.Config, handle: h, req: &api.StartRestoreRequest{Url: req.Url}, saved: saved}}, err
+	return &standby{run: &run{Config: r.Config, handle: h, req: &api.StartRestoreRequest{Url: req.Url}, saved: saved}, rejoin: req.Rejoin}, err
 }
 
 func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
@@ -73,6 +75,11 @@ func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 		return nil, err
 	}
 	// From here on the job has taken effect, so it waits out any failure.
+	if s.saved.Standby.GivingUp != nil {
+		if err := s.insist(ctx, s.giveUp); err != nil {
+			return nil, err
+		}
+	}
 	for !s.saved.Standby.Promoting {
 		if err := s.heed(ctx); errors.Is(err, errPromoted) {
 			return nil, nil
@@ -80,16 +87,14 @@ func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			return nil, err
 		}
 	}
+	return nil, s.insist(ctx, s.promote)
+}
+
+// insist repeats some work until it succeeds, or the job is no longer this owner's.
+func (s *standby) insist(ctx context.Context, work func(context.Context) error) error {
 	for {
-		err = s.promote(ctx)
-		if err == nil {
-			return nil, nil
-		}
-		if noteErr := s.note(ctx, err); noteErr != nil {
-			return nil, err
-		}
-		if !pace.Sleep(ctx, pollEvery) {
-			return nil, err
+		if err := work(ctx); err == nil || s.note(ctx, err) != nil || !pace.Sleep(ctx, pollEvery) {
+			return err
 		}
 	}
 }
@@ -110,6 +115,9 @@ func (r standbyRunner) Undo(ctx context.Context, h *job.Handle) error {
 	if s.saved.Standby != nil {
 		return job.ErrTookEffect
 	}
+	if s.rejoin != nil {
+		return s.undoRejoin(ctx)
+	}
 	var claimed bool
 	if err := r.EditPolicy(ctx, func(p *wire.Policy) error {
 		claimed = p.GetStandby().GetJob() == h.ID() && Following(p)
@@ -125,6 +133,9 @@ func (r standbyRunner) Undo(ctx context.Context, h *job.Handle) error {
 
 // begin takes the cluster for the job, if it is empty and the backup can be followed and may fit.
 func (s *standby) begin(ctx context.Context) error {
+	if s.rejoin != nil {
+		return s.beginRejoin(ctx)
+	}
 	catalog, err := s.readWhole(ctx, s.req.Url)
 	if err != nil {
 		return err
@@ -139,7 +150,7 @@ func (s *standby) begin(ctx context.Context) error {
 	if err := s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_FOLLOW}); err != nil {
 		return err
 	}
-	s.introduce(ctx, first.Link)
+	s.introduce(ctx, first.Link.Cluster, first.Link.Key)
 	s.saved.Standby = &wire.StandbyCheckpoint{}
 	return s.checkpoint(ctx)
 }
@@ -155,7 +166,8 @@ func (s *standby) claim(ctx context.Context, first *chainpb.Plan) error {
 			if err != nil {
 				return err
 			}
-			return api.Errorf(api.Code_ALREADY_EXISTS, "a standby needs an empty cluster, and this one has the key %q", keys.Bare(row.Key))
+			return api.Errorf(api.Code_ALREADY_EXISTS, "a standby needs an empty cluster, and this one has the key %q. "+
+				"An old primary or a drilled standby can follow again with --rejoin", keys.Bare(row.Key))
 		}
 		// Any other trouble is left to the load, which waits until it is mended.
 		if err := s.checkRoom(ctx, "the standby's backup", first); api.HasCode(err, api.Code_DISK_FULL) {
@@ -166,10 +178,14 @@ func (s *standby) claim(ctx context.Context, first *chainpb.Plan) error {
 		if s.mayClaim(p) {
 			p.Standby = &wire.StandbyPolicy{Job: s.handle.ID(), Created: s.handle.Created(), Url: s.req.Url}
 		} else if p.Standby.Job != s.handle.ID() || p.Standby.Ended {
-			return api.Errorf(api.Code_ALREADY_EXISTS, "job %d has made this cluster a standby already: see 'waybill standby status'", p.Standby.Job)
+			return errClaimed(p)
 		}
 		return nil
 	})
+}
+
+func errClaimed(p *wire.Policy) error {
+	return api.Errorf(api.Code_ALREADY_EXISTS, "job %d has made this cluster a standby already: see 'waybill standby status'", p.Standby.Job)
 }
 
 // mayClaim reports whether all jobs that the policy has named came before this one, and were undone.
@@ -346,7 +362,7 @@ func (s *standby) end(ctx context.Context, promoted uint64) error {
 	err := s.EditPolicy(ctx, func(p *wire.Policy) error {
 		if p.GetStandby().GetJob() == s.handle.ID() {
 			p.Standby.Ended, p.Standby.Promoted, p.Standby.Obeyed = true, promoted, s.saved.Standby.GetObeyed()
-			p.Standby.Fence = s.saved.Standby.GetFence()
+			p.Standby.Fence, p.Standby.Place = s.saved.Standby.GetFence(), s.saved.Standby.CloneVT()
 		}
 		return nil
 	})
@@ -372,7 +388,8 @@ func wireSpans(parts []*chainpb.Span) (spans []*wire.Span) {
 }
 
 // follower returns how far the standby has come, as package chain needs it.
-func (s *standby) follower() chain.Follower {
-	at := s.saved.Standby
+func (s *standby) follower() chain.Follower { return followerAt(s.saved.Standby) }
+
+func followerAt(at *wire.StandbyCheckpoint) chain.Follower {
 	return chain.Follower{At: at.Complete, Scope: chainpb.Set(at.Scope), Cluster: at.Cluster, Key: at.Key, Reached: at.Reached}
 }

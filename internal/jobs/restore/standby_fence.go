@@ -56,11 +56,11 @@ type talk struct {
 }
 
 // introduce has the primary look more often, if the storage takes that within a moment.
-func (s *standby) introduce(ctx context.Context, first chain.Link) {
+func (s *standby) introduce(ctx context.Context, primary string, key []byte) {
 	ctx, cancel := context.WithTimeout(retry.Optional(ctx), time.Second)
 	defer cancel()
 	if store, err := s.Blobs(ctx, s.req.Url); err == nil {
-		_, _, _ = archive.Say(ctx, store, &chainpb.Word{}, &chainpb.Word{Primary: first.Cluster, Key: first.Key, Standby: s.DB.Router().Cluster()})
+		_, _, _ = archive.Say(ctx, store, &chainpb.Word{}, &chainpb.Word{Primary: primary, Key: key, Standby: s.DB.Router().Cluster()})
 	}
 }
 

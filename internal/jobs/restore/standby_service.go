@@ -82,6 +82,7 @@ func (s *Service) standing(ctx context.Context) (*api.StandbyStatus, *wire.Stand
 	switch {
 	case at.GetPromoting():
 		status.State = api.StandbyStatus_PROMOTING
+	case at.GetGivingUp() != nil:
 	case status.Applied != 0:
 		status.State = api.StandbyStatus_FOLLOWING
 	case at != nil:

@@ -17,7 +17,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/systable"
-	"github.com/tallowmere/waybill/internal/jobs/backup"
 )
 
 // This file has how a standby's owner applies one stretch of the chain.
@@ -200,11 +199,7 @@ func (s *standby) aimAt(ctx context.Context, next *chain.Stretch) error {
 	if s.saved.AsOf != next.Plan.AsOf || !bytes.Equal(s.saved.Plan, link.Hash) {
 		s.saved = &wire.RestoreCheckpoint{Standby: at, Pin: s.saved.Pin, AsOf: next.Plan.AsOf, Spans: next.Plan.Spans, Plan: link.Hash}
 	}
-	if at.Reached == nil {
-		at.Cluster, at.Key = link.Cluster, link.Key
-	}
-	at.HeedsFences = at.HeedsFences || link.FenceUrl != ""
-	at.SharesUrl = at.SharesUrl || backup.SamePlace(link.FenceUrl, s.req.Url)
+	noteSource(at, link, s.req.Url)
 	if next.Plan.AsOf >= at.Reached.GetEnd() || link.Chain > at.Reached.Chain {
 		at.Reached = &chainpb.Tip{Chain: link.Chain, Link: link.Link, Hash: link.Hash, End: next.Plan.AsOf}
 	}

@@ -13,6 +13,8 @@ func (f findings) judgeStop(r report) {
 	case stop.Phase != wire.Stop_FENCED:
 		r.note("This cluster takes no writes: %s. That ends within %v, if the storage at %s answers. If it is lost, and that standby has "+
 			"not taken over, run 'waybill standby unfence'.", fence.Describe(stop), fence.SwitchWithin, stop.Url)
+	case fence.ForRejoin(stop):
+		r.problem("This cluster takes no writes: %s. Finish that with 'waybill standby start --rejoin', or call it off with 'waybill standby unfence'.", fence.Describe(stop))
 	case stop.LastCommit == 0:
 		r.problem("This cluster is stopping its writes, but not all ranges have confirmed that: %s.", fence.Describe(stop))
 	case word.Whole:

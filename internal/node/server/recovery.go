@@ -19,5 +19,10 @@ func (inc *incarnation) readHolds(ctx context.Context) (holds maintenance.Holds,
 	if err := inc.may(serving.Collect); err != nil {
 		return holds, err
 	}
-	return backup.LoadHolds(ctx, inc.db)
+	needed, err := backup.LoadHolds(ctx, inc.db)
+	// A stopped cluster makes no garbage, and can rejoin only while it has the time of the takeover.
+	if at := inc.writes.Stop().GetWord().GetEnd(); at != 0 {
+		needed = needed.From(at)
+	}
+	return needed, err
 }

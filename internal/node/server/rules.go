@@ -119,6 +119,7 @@ var rules = map[string]rule{
 
 	api.Standby_StartStandby_FullMethodName:   ordering,
 	api.Standby_PromoteStandby_FullMethodName: awaiting,
+	api.Standby_PrepareRejoin_FullMethodName:  ordering,
 	api.Standby_GetStandby_FullMethodName:     watching,
 	api.Primary_Unfence_FullMethodName:        ordering,
 }

@@ -88,15 +88,7 @@ func (a *app) printChanges(events iter.Seq2[waybill.Event, error], follows bool)
 	return listing[waybill.Event]{
 		importable: !follows,
 		columns:    []string{"key", "value", "deleted", "time", "timestamp", "import", "resolved", "cursor", "author"},
-		object: func(e waybill.Event) apijson.Object {
-			switch {
-			case e.Resolved != 0:
-				return apijson.Resolved(uint64(e.Resolved), string(e.Cursor))
-			case e.Cursor != "":
-				return apijson.Cursor(string(e.Cursor))
-			}
-			return apijson.Change(&api.Version{Key: e.Key, Value: e.Value, Timestamp: uint64(e.Timestamp), Deleted: e.Deleted, Import: uint64(e.Import), Author: e.Author})
-		},
+		object:     changeObject,
 		line: func(e waybill.Event) string {
 			switch {
 			case e.Resolved != 0:
@@ -110,6 +102,16 @@ func (a *app) printChanges(events iter.Seq2[waybill.Event, error], follows bool)
 		},
 		flushAfter: func(e waybill.Event) bool { return e.Cursor != "" },
 	}.print(a, cursorsApart(events))
+}
+
+func changeObject(e waybill.Event) apijson.Object {
+	switch {
+	case e.Resolved != 0:
+		return apijson.Resolved(uint64(e.Resolved), string(e.Cursor))
+	case e.Cursor != "":
+		return apijson.Cursor(string(e.Cursor))
+	}
+	return apijson.Change(&api.Version{Key: e.Key, Value: e.Value, Timestamp: uint64(e.Timestamp), Deleted: e.Deleted, Import: uint64(e.Import), Author: e.Author})
 }
 
 // cursorsApart makes a version's cursor a step of its own, since it gets a line of its own.

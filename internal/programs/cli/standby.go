@@ -19,22 +19,38 @@ func standbyCommand(a *app) *cobra.Command {
 }
 
 func standbyStartCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "start URL",
-		Short: "Make this empty cluster follow a backup",
+		Short: "Make this cluster follow a backup",
 		Long: `Make this cluster, which must have no rows, load the latest state of a backup and then apply each new link.
 It serves reads up to the time that it has applied, and refuses writes with read_only. Only "standby promote" ends that.
-The command returns once the load has begun.`,
-		Example: "  waybill standby start s3://backups/ledger",
-		Args:    cobra.ExactArgs(1),
-		RunE: a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
-			id, err := db.StartStandby(ctx, args[0])
-			if err != nil {
-				return err
-			}
-			return a.print(apijson.Object{}.With("job", id), "job %d follows the backup: see 'waybill standby status'", id)
-		}),
+The command returns once the load has begun.
+
+With --rejoin, an old primary or a drilled standby follows with no load. It stops its writes, saves those that the backup lacks
+to the file of --given-up, and removes them for good. Its own backups end. If the command is interrupted, repeat it.`,
+		Example: `  waybill standby start s3://backups/ledger
+  waybill standby start s3://backups/ledger --rejoin --given-up given-up.jsonl`,
+		Args: cobra.ExactArgs(1),
 	}
+	rejoin := cmd.Flags().Bool("rejoin", false, "go back to the last time that this cluster shares with the backup, and follow from there")
+	givenUp := cmd.Flags().String("given-up", "", "with --rejoin, save the writes after that time to this new `FILE`, as \"changes --json\" prints them")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("given-up") && (!*rejoin || *givenUp == "") {
+			return api.Errorf(api.Code_INVALID, "--given-up needs a file's name, and --rejoin")
+		}
+		return nil
+	}
+	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, args []string) error {
+		if *rejoin {
+			return a.rejoin(ctx, db, args[0], *givenUp)
+		}
+		id, err := db.StartStandby(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return a.print(apijson.Object{}.With("job", id), "job %d follows the backup: see 'waybill standby status'", id)
+	})
+	return cmd
 }
 
 func standbyStatusCommand(a *app) *cobra.Command {
@@ -70,7 +86,7 @@ func standbyPromoteCommand(a *app) *cobra.Command {
 		Use:   "promote",
 		Short: "Make the standby a primary",
 		Long: `Apply the backup to its end, and return once writes are taken. The cluster is then exactly the old primary as of the time
-that is printed. This cannot be undone.
+that is printed. Only "standby start --rejoin" makes it a standby again.
 
 With no option, the order is for a lost primary. It is refused while the primary shows that it lives, and leaves a fence in the
 backup. The primary takes no write once it has seen that. --switch is for a primary that lives, and loses nothing.
@@ -122,7 +138,7 @@ func standbyUnfenceCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "unfence",
 		Short: "Have a fenced primary take writes again",
-		Long: `Run this on a primary that a switch or a fence has stopped, and only if no standby of it takes writes, or is about to.
+		Long: `Run this on a primary that a switch, a fence or an unfinished rejoin has stopped, and only if no standby of it takes writes, or is about to.
 Stop such a standby's nodes first. This cluster gets none of the writes that it has taken.`,
 		Example: "  waybill standby unfence",
 		Args:    cobra.NoArgs,

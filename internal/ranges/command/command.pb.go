@@ -175,6 +175,8 @@ type State struct {
 	Witnessed []*Witnessed `protobuf:"bytes,20,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// Set once a job has made the range a standby's, or has tried to.
 	Standby *Standby `protobuf:"bytes,40,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The records whose place a rejoin has taken, newest first. Each holds for the times up to the rejoined of all that came after it.
+	EarlierStandbys []*Standby `protobuf:"bytes,42,rep,name=earlier_standbys,json=earlierStandbys,proto3" json:"earlier_standbys,omitempty"`
 	// Set once a restore has brought another cluster's rows under their own keys.
 	Shared *Shared `protobuf:"bytes,55,opt,name=shared,proto3" json:"shared,omitempty"`
 	// The times that callers chose to read while the holder's store had no rows. MostReadEmpty of them stand for all.
@@ -334,6 +336,13 @@ func (x *State) GetWitnessed() []*Witnessed {
 func (x *State) GetStandby() *Standby {
 	if x != nil {
 		return x.Standby
+	}
+	return nil
+}
+
+func (x *State) GetEarlierStandbys() []*Standby {
+	if x != nil {
+		return x.EarlierStandbys
 	}
 	return nil
 }
@@ -536,7 +545,11 @@ type Standby struct {
 	Mirrored     []*wire.Span `protobuf:"bytes,9,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
 	MirroredFrom uint64       `protobuf:"fixed64,10,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
 	// Those of mirrored that the backup got after the first load.
-	Widened       []*wire.Span `protobuf:"bytes,11,rep,name=widened,proto3" json:"widened,omitempty"`
+	Widened []*wire.Span `protobuf:"bytes,11,rep,name=widened,proto3" json:"widened,omitempty"`
+	// If not zero, the range had rows, and was taken back to this time. Until empty_until it may have been read with those that it gave up.
+	Rejoined uint64 `protobuf:"fixed64,12,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
+	// It may still have some of those, and takes no version of the chain's.
+	GivingUp      bool `protobuf:"varint,13,opt,name=giving_up,json=givingUp,proto3" json:"giving_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +659,20 @@ func (x *Standby) GetWidened() []*wire.Span {
 		return x.Widened
 	}
 	return nil
+}
+
+func (x *Standby) GetRejoined() uint64 {
+	if x != nil {
+		return x.Rejoined
+	}
+	return 0
+}
+
+func (x *Standby) GetGivingUp() bool {
+	if x != nil {
+		return x.GivingUp
+	}
+	return false
 }
 
 // Witnessed records that all versions of some keys up to a link's end lie earlier in the log.
@@ -2048,7 +2075,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe4\x06\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xa9\a\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -2070,7 +2097,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\bforfeits\x18# \x03(\v2\x15.waybill.wire.ForfeitR\bforfeits\x12+\n" +
 	"\x11imports_forgotten\x18\x1f \x01(\x06R\x10importsForgotten\x128\n" +
 	"\twitnessed\x18\x14 \x03(\v2\x1a.waybill.command.WitnessedR\twitnessed\x122\n" +
-	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\x12/\n" +
+	"\astandby\x18( \x01(\v2\x18.waybill.command.StandbyR\astandby\x12C\n" +
+	"\x10earlier_standbys\x18* \x03(\v2\x18.waybill.command.StandbyR\x0fearlierStandbys\x12/\n" +
 	"\x06shared\x187 \x01(\v2\x17.waybill.command.SharedR\x06shared\x12\x1d\n" +
 	"\n" +
 	"read_empty\x188 \x03(\x06R\treadEmpty\x12\x18\n" +
@@ -2088,7 +2116,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06Shared\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05taken\x18\x03 \x01(\x06R\x05taken\"\xc5\x03\n" +
+	"\x05taken\x18\x03 \x01(\x06R\x05taken\"\xfe\x03\n" +
 	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x124\n" +
@@ -2102,7 +2130,9 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\bmirrored\x18\t \x03(\v2\x12.waybill.wire.SpanR\bmirrored\x12#\n" +
 	"\rmirrored_from\x18\n" +
 	" \x01(\x06R\fmirroredFrom\x12,\n" +
-	"\awidened\x18\v \x03(\v2\x12.waybill.wire.SpanR\awidened\">\n" +
+	"\awidened\x18\v \x03(\v2\x12.waybill.wire.SpanR\awidened\x12\x1a\n" +
+	"\brejoined\x18\f \x01(\x06R\brejoined\x12\x1b\n" +
+	"\tgiving_up\x18\r \x01(\bR\bgivingUp\">\n" +
 	"\x05Phase\x12\r\n" +
 	"\tFOLLOWING\x10\x00\x12\r\n" +
 	"\tREWINDING\x10\x01\x12\f\n" +
@@ -2292,47 +2322,48 @@ var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	22, // 4: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
 	6,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
 	5,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
-	4,  // 7: waybill.command.State.shared:type_name -> waybill.command.Shared
-	23, // 8: waybill.command.State.blanks:type_name -> waybill.wire.Blank
-	3,  // 9: waybill.command.State.indexes:type_name -> waybill.command.IndexState
-	24, // 10: waybill.command.IndexState.index:type_name -> waybill.wire.Index
-	25, // 11: waybill.command.Shared.span:type_name -> waybill.wire.Span
-	0,  // 12: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
-	25, // 13: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
-	25, // 14: waybill.command.Standby.widened:type_name -> waybill.wire.Span
-	25, // 15: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	25, // 16: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	21, // 17: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 18: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	25, // 19: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	25, // 20: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	26, // 21: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	12, // 22: waybill.command.Command.writes:type_name -> waybill.command.Version
-	13, // 23: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 24: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 25: waybill.command.Command.right:type_name -> waybill.command.State
-	14, // 26: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	15, // 27: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	18, // 28: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	16, // 29: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	25, // 30: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	25, // 31: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	25, // 32: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	17, // 33: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	25, // 34: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	27, // 35: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	28, // 36: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	29, // 37: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	30, // 38: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	25, // 39: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	12, // 40: waybill.command.Part.writes:type_name -> waybill.command.Version
-	28, // 41: waybill.command.Part.results:type_name -> waybill.wire.Row
-	12, // 42: waybill.command.Part.adds:type_name -> waybill.command.Version
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	5,  // 7: waybill.command.State.earlier_standbys:type_name -> waybill.command.Standby
+	4,  // 8: waybill.command.State.shared:type_name -> waybill.command.Shared
+	23, // 9: waybill.command.State.blanks:type_name -> waybill.wire.Blank
+	3,  // 10: waybill.command.State.indexes:type_name -> waybill.command.IndexState
+	24, // 11: waybill.command.IndexState.index:type_name -> waybill.wire.Index
+	25, // 12: waybill.command.Shared.span:type_name -> waybill.wire.Span
+	0,  // 13: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
+	25, // 14: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
+	25, // 15: waybill.command.Standby.widened:type_name -> waybill.wire.Span
+	25, // 16: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	25, // 17: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	21, // 18: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 19: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	25, // 20: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	25, // 21: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	26, // 22: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	12, // 23: waybill.command.Command.writes:type_name -> waybill.command.Version
+	13, // 24: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 25: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 26: waybill.command.Command.right:type_name -> waybill.command.State
+	14, // 27: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	15, // 28: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	18, // 29: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	16, // 30: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	25, // 31: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	25, // 32: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	25, // 33: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	17, // 34: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	25, // 35: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	27, // 36: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	28, // 37: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	29, // 38: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	30, // 39: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	25, // 40: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	12, // 41: waybill.command.Part.writes:type_name -> waybill.command.Version
+	28, // 42: waybill.command.Part.results:type_name -> waybill.wire.Row
+	12, // 43: waybill.command.Part.adds:type_name -> waybill.command.Version
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }

@@ -35,6 +35,8 @@ const (
 	BeforeFoundLoss
 	// WhileEmpty lies after a standby's first load, but before the cluster became a standby. A reader may have seen it empty.
 	WhileEmpty
+	// GivenUp lies between the time to which a rejoin went back and that rejoin. A reader may have seen writes that are gone (S15).
+	GivenUp
 	// LeftWithPrimary lies between the time at which a standby took over and its promotion (S8).
 	LeftWithPrimary
 	// Unmirrored lies before a promotion, for keys that the backup did not have then. A reader may have seen the primary's rows.
@@ -91,16 +93,16 @@ const (
 
 // refused lists the eras in which a time is not good for each use.
 var refused = [...][]Cause{
-	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, ReadEmpty},
+	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, ReadEmpty, GivenUp},
 	ShowAt:     {Reverted, BeforeFill},
-	ScanOn:     {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted},
-	ReadOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted},
-	FollowTo:   {WhileEmpty, LeftWithPrimary},
+	ScanOn:     {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
+	ReadOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
+	FollowTo:   {WhileEmpty, LeftWithPrimary, GivenUp},
 	CutAt:      {BeforeLoss},
-	FollowFrom: {BeforeLoss, ReadEmpty, WhileEmpty, LeftWithPrimary},
-	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted},
-	WriteOn:    {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, Unmirrored},
-	ImportOn:   {BeforeLoss, ReadEmpty, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, BeforeRun},
+	FollowFrom: {BeforeLoss, ReadEmpty, WhileEmpty, LeftWithPrimary, GivenUp},
+	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
+	WriteOn:    {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, GivenUp, WhileEmpty, LeftWithPrimary, Unmirrored},
+	ImportOn:   {BeforeLoss, ReadEmpty, BeforeFoundLoss, WhileEmpty, LeftWithPrimary, Unmirrored, BeforeRun, GivenUp},
 
 	Unnamed:       {BesideAnother},
 	FollowUnnamed: {BesideAnother},
@@ -137,15 +139,24 @@ func (s *State) Eras() (eras Eras) {
 	if s.LossFound >= s.Deepest() {
 		eras.add(BeforeFoundLoss, 0, s.LossFound, keys.All)
 	}
-	for _, shown := range s.Standby.GetCompletedEarly() {
-		if s.WasReadEmpty(shown) {
-			eras.add(ReadEmpty, shown, shown+1, keys.All)
+	for r := range s.standbys {
+		for _, shown := range r.CompletedEarly {
+			if r.Rejoined == 0 && s.WasReadEmpty(shown) {
+				eras.add(ReadEmpty, shown, shown+1, keys.All)
+			}
 		}
 	}
 	if s.Shared != nil {
 		eras.add(BesideAnother, s.Shared.From+1, hlc.Max, s.Shared.Span.Span())
 	}
-	return append(eras, s.Standby.Eras()...)
+	until := hlc.Max
+	for r := range s.standbys {
+		for _, era := range r.Eras() {
+			eras.add(era.Cause, era.From, min(era.Until, until), era.Keys...)
+		}
+		until = min(until, r.Rejoined+1)
+	}
+	return eras
 }
 
 // WasReadEmpty reports whether the range counts as having been read at a time while the cluster was empty.
@@ -172,9 +183,12 @@ func (s *Standby) Eras() (eras Eras) {
 	if s == nil {
 		return nil
 	}
-	emptyUntil := min(s.EmptyUntil, s.Complete) + 1
+	early, emptyUntil := WhileEmpty, min(s.EmptyUntil, s.Complete)+1
+	if s.Rejoined != 0 {
+		early = GivenUp
+	}
 	for _, shown := range slices.Backward(s.CompletedEarly) {
-		eras.add(WhileEmpty, shown+1, emptyUntil, keys.All)
+		eras.add(early, shown+1, emptyUntil, keys.All)
 		emptyUntil = min(emptyUntil, shown)
 	}
 	eras.add(LeftWithPrimary, s.Complete+1, s.OwnFrom, keys.All)
@@ -199,12 +213,23 @@ func (s *State) absorbEras(right *State) {
 			s.ReadEmpty = append(s.ReadEmpty, ts)
 		}
 	}
-	if ours, theirs := s.Standby, right.Standby; ours != nil && theirs != nil {
-		if theirs.EmptyUntil > ours.EmptyUntil {
-			ours.EmptyUntil, ours.CompletedEarly = theirs.EmptyUntil, theirs.CompletedEarly
+	s.Standby.absorbEras(right.Standby)
+	for i, theirs := range right.EarlierStandbys {
+		if i == len(s.EarlierStandbys) {
+			s.EarlierStandbys = append(s.EarlierStandbys, theirs.CloneVT())
 		}
-		if len(ours.Mirrored) == 0 && theirs.MirroredFrom >= ours.MirroredFrom {
-			ours.Mirrored, ours.MirroredFrom, ours.Widened = theirs.Mirrored, theirs.MirroredFrom, theirs.Widened
-		}
+		s.EarlierStandbys[i].absorbEras(theirs)
+	}
+}
+
+func (s *Standby) absorbEras(theirs *Standby) {
+	if s == nil || theirs == nil {
+		return
+	}
+	if theirs.EmptyUntil > s.EmptyUntil {
+		s.EmptyUntil, s.CompletedEarly = theirs.EmptyUntil, theirs.CompletedEarly
+	}
+	if len(s.Mirrored) == 0 && theirs.MirroredFrom >= s.MirroredFrom {
+		s.Mirrored, s.MirroredFrom, s.Widened = theirs.Mirrored, theirs.MirroredFrom, theirs.Widened
 	}
 }

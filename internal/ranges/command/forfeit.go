@@ -26,6 +26,9 @@ func (s *State) AfterRecoveries(stored *Outcome) *Outcome {
 	if stored == nil || stored.Refusal != nil {
 		return stored
 	}
+	if s.gaveUp(stored.Timestamp) {
+		return &Outcome{Timestamp: stored.Timestamp, Digest: stored.Digest, Refusal: errGivenUp}
+	}
 	for _, f := range slices.Backward(s.Forfeits) {
 		if f.After < stored.Timestamp && stored.Timestamp <= f.Until {
 			refusal := errInDoubt

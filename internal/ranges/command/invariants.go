@@ -11,7 +11,7 @@ func (s *State) checkSuccessor(next *State) error {
 	if next.Range.Id != s.Range.Id || !bytes.Equal(next.Range.Start, s.Range.Start) {
 		return fmt.Errorf("range %d at %q became range %d at %q", s.Range.Id, s.Range.Start, next.Range.Id, next.Range.Start)
 	}
-	if was, is := s.Standby, next.Standby; was != nil && was.Job == is.GetJob() && is.Phase < was.Phase || was.GetComplete() != 0 && was.Job != is.GetJob() {
+	if was, is := s.Standby, next.Standby; was != nil && was.Job == is.GetJob() && is.Phase < was.Phase || was.GetComplete() != 0 && was.Job != is.GetJob() && !is.GetGivingUp() {
 		return fmt.Errorf("range %d: the standby went back from %v to %v", s.Range.Id, was, is)
 	}
 	for _, field := range []struct {

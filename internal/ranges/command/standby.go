@@ -24,7 +24,8 @@ func (s *Standby) Serves(ts hlc.Timestamp) bool {
 
 // agrees reports whether two ranges have come equally far, as they must have to merge. Either may be nil.
 func (s *Standby) agrees(other *Standby) bool {
-	return s.GetJob() == other.GetJob() && s.GetPhase() == other.GetPhase() && s.GetComplete() == other.GetComplete() && s.GetShown() == other.GetShown()
+	return s.GetJob() == other.GetJob() && s.GetPhase() == other.GetPhase() && s.GetComplete() == other.GetComplete() && s.GetShown() == other.GetShown() &&
+		s.GetGivingUp() == other.GetGivingUp()
 }
 
 // outdates reports whether a link that ends at a time was begun before the cluster got rows as a standby. Those lie under

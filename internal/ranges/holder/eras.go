@@ -209,6 +209,8 @@ func explain(era command.Era) string {
 		return "this cluster has taken these keys over from another, and a bare time does not say which of them gave it: "
 	case command.WhileEmpty:
 		return fmt.Sprintf("this cluster was empty until it became a standby, and may have been read so. Name a time that it has applied, such as %d, or ", era.From-1)
+	case command.GivenUp:
+		return fmt.Sprintf("this cluster gave up its own writes of that time when it rejoined a backup. Name a time that it has applied, such as %d, or ", era.From-1)
 	case command.LeftWithPrimary:
 		return "this cluster took over as of " + showTime(era.From-1) + ", and lacks what its primary wrote from then until " + until +
 			". If that was nothing, as in a planned switch, name the time of the takeover; otherwise "

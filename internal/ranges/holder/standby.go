@@ -56,6 +56,12 @@ func (h *importer) standbyStep(c *Call) Wait {
 	switch step := c.Request.ImportStep.Step; step {
 	case wire.ImportStep_FOLLOW:
 		return h.follow(c)
+	case wire.ImportStep_PROVE:
+		return h.locked(c, h.prove)
+	case wire.ImportStep_GIVE_UP:
+		return h.erase(c, h.giveUp)
+	case wire.ImportStep_REJOIN:
+		return h.locked(c, h.rejoin)
 	case wire.ImportStep_MIRROR:
 		return h.mirror(c)
 	case wire.ImportStep_COMPLETE:
@@ -63,7 +69,7 @@ func (h *importer) standbyStep(c *Call) Wait {
 	case wire.ImportStep_SHOW:
 		return h.locked(c, h.show)
 	case wire.ImportStep_REWIND:
-		return h.rewind(c)
+		return h.erase(c, h.rewind)
 	case wire.ImportStep_RELEASE:
 		return h.locked(c, h.release)
 	case wire.ImportStep_END:
@@ -86,7 +92,7 @@ func (h *importer) standing(step *wire.ImportStep) *command.Standby {
 // isIn reports whether the step's job has come to a phase in this range, and no further.
 func (h *importer) isIn(step *wire.ImportStep, phase command.Standby_Phase) bool {
 	s := h.standing(step)
-	return s != nil && s.Phase == phase
+	return s != nil && s.Phase == phase && !s.GivingUp
 }
 
 func (h *importer) refuseStep(step *wire.ImportStep) verdict {
@@ -249,20 +255,29 @@ func (h *importer) show(c *Call, _ hlc.Timestamp) verdict {
 	return h.stepTaken(c)
 }
 
-// rewind refuses further versions, and then removes one page of those after the time of the promotion (S5).
-func (h *importer) rewind(c *Call) Wait {
+// rewind refuses further versions, so that those after the time of the promotion can be removed (S5).
+func (h *importer) rewind(c *Call, _ hlc.Timestamp) verdict {
+	step := c.Request.ImportStep
+	switch s := h.standing(step); {
+	case s == nil || step.Timestamp == 0 || step.Timestamp < s.Shown || step.Timestamp > s.Complete:
+		return h.refuseStep(step)
+	case s.Phase == command.Standby_FOLLOWING:
+		return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) {
+			s.Phase, s.Complete, s.Shown = command.Standby_REWINDING, step.Timestamp, step.Timestamp
+		})})
+	case s.Phase != command.Standby_REWINDING:
+		return h.stepTaken(c) // Later versions are the cluster's own.
+	}
+	return verdict{}
+}
+
+// erase removes one page of the versions after the step's time, once allowed lets it go on.
+func (h *importer) erase(c *Call, allowed step) Wait {
 	req, step := c.Request, c.Request.ImportStep
 	var r reading
-	if v := h.admitted(c, func(c *Call, _ hlc.Timestamp) verdict {
-		switch s := h.standing(step); {
-		case s == nil || step.Timestamp == 0 || step.Timestamp < s.Shown || step.Timestamp > s.Complete:
-			return h.refuseStep(step)
-		case s.Phase == command.Standby_FOLLOWING:
-			return h.change(&command.Command{State: h.state.WithStandby(func(s *command.Standby) {
-				s.Phase, s.Complete, s.Shown = command.Standby_REWINDING, step.Timestamp, step.Timestamp
-			})})
-		case s.Phase != command.Standby_REWINDING:
-			return h.stepTaken(c) // Later versions are the cluster's own.
+	if v := h.admitted(c, func(c *Call, now hlc.Timestamp) verdict {
+		if v := allowed(c, now); v.stops() {
+			return v
 		}
 		r = h.begin(req, 0)
 		return h.log.awaitExclusive()
