@@ -62,7 +62,7 @@ func (s *service) post(handle handler, most int64) http.HandlerFunc {
 			err = s.serveAdmitted(w, r, handle, most)
 		}
 		if err != nil {
-			status, refusal := httpStatus(err), apijson.Error(err)
+			status, refusal := HTTPStatus(err), apijson.Error(err)
 			// Many callers read no answer until they have sent all, and would see only a broken connection.
 			_, _ = io.CopyN(io.Discard, r.Body, maxBodyBytes)
 			reply(w, status, refusal)
@@ -102,7 +102,8 @@ func reply(w http.ResponseWriter, status int, body apijson.Object) {
 	_ = apijson.Write(w, body) // It fails only if the client has gone.
 }
 
-func httpStatus(err error) int {
+// HTTPStatus is the status with which the JSON API answers an error.
+func HTTPStatus(err error) int {
 	switch api.AsError(err).Code {
 	case api.Code_INVALID, api.Code_NOT_COVERED:
 		return http.StatusBadRequest

@@ -106,7 +106,7 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	names := regexp.MustCompile(`waybill_[a-z_]+`)
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	require.NoError(t, err)
-	manual, err := os.ReadFile("../../../docs/tasks/monitor.md")
+	manual, err := os.ReadFile("../../../docs/reference/metrics.md")
 	require.NoError(t, err)
 	for _, name := range names.FindAllString(string(rules)+string(manual), -1) {
 		if name != "waybill_certificate_expiry_timestamp_seconds" { // It needs TLS, and has a test of its own.
