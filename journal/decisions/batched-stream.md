@@ -71,7 +71,7 @@ Shares are of the nodes' CPU, in single profiles at 40,000 requests a second on 
 
 ## Figures
 
-[The manual](../../docs/reference/clients.md#speed) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 39%.
+[The manual](../measurements/earlier-figures.md#other-languages) has the method. The aim was half of the Go client's rate from a core of the nodes, each at its top rate. It is missed, at 39%.
 "Before" is `c43dd07b`, without the last two sections' changes, and gives 37%. An earlier build gave 42%, when a request from Go cost 14.8 µs. The host was quiet throughout. The measured build also had the change that was taken out, and [a decoder](read-path.md#decompressing-less) that gained nearly nothing. A star marks a run beyond the latency limits.
 
 | Requests/s | Go client, µs | Stream before | Stream | Its transactions' p99 before, ms | Now |

@@ -14,7 +14,7 @@ multiples of 64, 512 and so on, so rivals' runs nest. In a week each version is 
 introduces keys. Dropping those introductions should be exact, since aborted rows are never exported, but this way nothing rests on that.
 
 The replaced links stay for an hour, because readers without a cluster cannot pin. Their names are listed and their files are not read.
-That listing is why the week opens in 74 ms and not 30. [The figures](../../docs/tasks/backup.md#measured) are in the manual.
+That listing is why the week opens in 74 ms and not 30. [The figures](../measurements/earlier-figures.md#long-chains) are in the manual.
 
 ## What else stood in the way of ten seconds
 

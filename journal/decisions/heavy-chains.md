@@ -6,7 +6,7 @@ A week's increments outweigh their full backup, and S3 takes about 30 ms over a 
 its full backup, and our blob server answers at once. `bench heavychain` puts both right. On a chain of 2.1 GB, `72cf4eef` made 23,505 reads of 96 KiB,
 and took 2.7 times as long as for one full backup of the same state. Its objects had 3.5 MiB, and an expiry deleted them one by one.
 
-[The manual](../../docs/tasks/backup.md#measured) has the current figures. Those below that say "idle" are medians of three on that machine. The others are single runs on four
+[The manual](../measurements/earlier-figures.md#long-chains) has the current figures. Those below that say "idle" are medians of three on that machine. The others are single runs on four
 busy cores with a chain of 0.8 GB, where CPU time varied by half from run to run, so only their counts mean much.
 
 ## Large requests in little memory
@@ -107,7 +107,7 @@ into Raft, and three times more for each follower. A chain adds 9% for ordering 
 
 ## The second run at 20 GB
 
-This is one run of `78c1ce00`, set up as [the first](../../docs/tasks/backup.md#long-chains) but not in turn with it. **That build had the hashing in assembly, which was then dropped, so its times are not the product's.** Its counts do not depend on that.
+This is one run of `78c1ce00`, set up as [the first](../measurements/earlier-figures.md#long-chains) but not in turn with it. **That build had the hashing in assembly, which was then dropped, so its times are not the product's.** Its counts do not depend on that.
 Every row was compared, and all were right.
 
 | | Seconds | Core-seconds | Requests | MB a core-second |

@@ -5,7 +5,7 @@ What this says of Pebble held until the store became [our own](own-store.md).
 **Problem.** A restore took as long as etcd's to one member, where the aim is half. Imports and aborts raised the p99 of
 reads 4.7 times and that of transactions 10 times, where the aim is a quarter more.
 
-Unless it says otherwise, three nodes shared an 8-core virtual machine. Current figures are in [the manual](../../docs/reference/performance.md#bulk-work).
+Unless it says otherwise, three nodes shared an 8-core virtual machine. Current figures are in [the manual](../measurements/earlier-figures.md#bulk-work).
 
 ## Filling empty spans
 

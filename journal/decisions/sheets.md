@@ -3,7 +3,7 @@
 ## The problem
 
 A restore took in about 45 MB of one stored copy for each core-second from a full backup, and 33 from a chain of 170 links. Only fetching, hashing and writing three copies
-gives 200 on the same machine. The aims are 120 and 60. It also left tables of 2 MB, which the store wrote again to join them. [The manual](../../docs/tasks/backup.md#long-chains) has today's figures.
+gives 200 on the same machine. The aims are 120 and 60. It also left tables of 2 MB, which the store wrote again to join them. [The manual](../measurements/earlier-figures.md#long-chains) has today's figures.
 
 Unless a line says *idle*, three nodes shared four busy cores. These are core-seconds from profiles of `bench heavychain --rows 5000000`, one run each, which restores 5.3 M rows into 450 MB:
 

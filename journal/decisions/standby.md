@@ -79,7 +79,7 @@ Each look for a link still reads all manifests of the chain, of which there are 
 
 ## Figures
 
-[The manual](../../docs/reference/performance.md#standby) has the method. The two kinds of run took turns. "Before" is the greatest lag during the first load and the loading of the ledger.
+[The manual](../measurements/earlier-figures.md#standby) has the method. The two kinds of run took turns. "Before" is the greatest lag during the first load and the loading of the ledger.
 "Wait" is how long the virtual machine's cores waited for their host, in all: it disturbed the first run and the last.
 
 | Run | Seed | Lag: before, median, most, s | CPU of standby, primary, core-s | Promotion, s | The primary's p99: reads, transactions, ms | Wait, s |

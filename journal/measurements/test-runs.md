@@ -70,8 +70,8 @@ The manual names no commits. These are the ones that its figures were measured a
 |---|---|
 | [Scale](first-release.md#scale) | `bd05d6d` |
 | [Imports of several inputs](first-release.md#imports) | `11531eb` |
-| [Restores of a long chain, planning, export memory and the wide abort](../../docs/tasks/backup.md#measured) | `66470b8` to `29851e1`. Two more runs of the long chain, on a busier machine, had ratios up to 1.35 before compaction, and one with 50,000 rows 1.42 |
-| [Continuous backup](../../docs/tasks/backup.md#continuous-backup) | `93ac175` |
+| [Restores of a long chain, planning, export memory and the wide abort](earlier-figures.md#long-chains) | `66470b8` to `29851e1`. Two more runs of the long chain, on a busier machine, had ratios up to 1.35 before compaction, and one with 50,000 rows 1.42 |
+| [Continuous backup](earlier-figures.md#continuous-backup) | `93ac175` |
 | [New clients](../../internal/client/route/README.md#cost) | `a217ceb` |
 | [TLS](first-release.md#tls) | `4bb5797` |
 | [The fleet](../../docs/reference/fleet.md) | [Several](fleet.md#the-course-of-the-runs) |
