@@ -13,7 +13,7 @@ import (
 
 const module = "github.com/tallowmere/waybill"
 
-// listed is a package in the architecture page's table.
+// listed is a package in the guide's table.
 type listed struct {
 	row  int
 	pure bool
@@ -21,7 +21,7 @@ type listed struct {
 
 // packageTable returns the table's packages by their directories, which are named from the module's root.
 func packageTable(t *testing.T) map[string]listed {
-	_, table, _ := strings.Cut(read(t, design), "| Folder |")
+	_, table, _ := strings.Cut(read(t, guide), "| Folder |")
 	table, _, _ = strings.Cut(table, "\n\n")
 	packages := map[string]listed{}
 	for row, line := range strings.Split(table, "\n")[2:] {
@@ -66,7 +66,7 @@ func TestListedPackagesExistAndPureOnesImportNoWayToDoIO(t *testing.T) {
 	require.NotZero(t, pure)
 }
 
-func TestImportsPointDownTheArchitecturesTable(t *testing.T) {
+func TestImportsPointDownTheGuidesTable(t *testing.T) {
 	packages := packageTable(t)
 	listing, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../..", "../../internal/...").Output()
 	require.NoError(t, err)

@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const design = "docs/design/architecture.md"
+const (
+	design = "docs/design/architecture.md"
+	guide  = "internal/README.md"
+)
 
 // statedRules gives the file that states each rule, as an item of a package's comment that starts with the rule's label.
 func statedRules(t *testing.T) map[string]string {
@@ -43,7 +46,7 @@ func TestDesignLeadsToEveryRuleAndCitesOnlyFilesThatExist(t *testing.T) {
 	for rule, file := range statedRules(t) {
 		assert.True(t, strings.Contains(page, "](../../"+file+")"), "%s has no link to %s, which states %s", design, file, rule)
 	}
-	for _, file := range append(filesIn(t, "/doc.go", "internal"), design) {
+	for _, file := range append(filesIn(t, "/doc.go", "internal"), design, guide) {
 		for _, found := range regexp.MustCompile("[ `(](\\w+/\\w+\\.go)\\b").FindAllStringSubmatch(read(t, file), -1) {
 			files, err := fs.Glob(root, "internal/*/"+found[1])
 			require.NoError(t, err)
