@@ -18,7 +18,7 @@ import (
 var (
 	call       = regexp.MustCompile(`(?:^|[\s(/])waybill ([a-z][^|;)&>#\n]*)`)
 	variable   = regexp.MustCompile(`"\$@"|"?\$\w+"?|\bJOB\b`)
-	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
+	shellBlock = regexp.MustCompile("(?s)```(?:ba)?sh\n(.*?)```")
 )
 
 // shellWords splits a line at the spaces outside quotes, and takes the quotes off.
@@ -33,7 +33,7 @@ func shellWords(line string) []string {
 
 // checkCalls parses each waybill command line in some shell text, and runs none.
 func checkCalls(t *testing.T, text string) {
-	for _, found := range call.FindAllStringSubmatch(strings.ReplaceAll(text, "\\\n", ""), -1) {
+	for _, found := range call.FindAllStringSubmatch(strings.NewReplacer("\\\n", "", " 2>", " >", `"$TIME"`, "1s").Replace(text), -1) {
 		line := variable.ReplaceAllStringFunc(found[1], func(name string) string { return either(name == `"$@"`, "", "1") })
 		named, args, err := rootCommand(&app{}).Find(shellWords(line))
 		if assert.NoError(t, err, line) && assert.NoError(t, named.ParseFlags(args), line) {
