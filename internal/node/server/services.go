@@ -73,7 +73,7 @@ func (inc *incarnation) startServices(n *Node) {
 	wire.RegisterParquetWorkerServer(forJobs, exports)
 	restores := restore.New(restore.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
-		ReadPolicy: readPolicy, EditPolicy: inc.editPolicy, Indexes: indexes, SheetBytes: inc.storage.engine.SheetBytes,
+		LeaveBackups: backups.Leave, ReadPolicy: readPolicy, EditPolicy: inc.editPolicy, Indexes: indexes, SheetBytes: inc.storage.engine.SheetBytes,
 	})
 	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion
 	api.RegisterStandbyServer(forJobs, restores)
