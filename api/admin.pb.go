@@ -236,6 +236,8 @@ type Node struct {
 	Unlisted bool `protobuf:"varint,70,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// Why it serves no keys, if it does not.
 	NotServing string `protobuf:"bytes,72,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
+	// It has a part in a recovery while the nodes run, which is not finished.
+	Recovering bool `protobuf:"varint,73,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// Reads queue for its disk, or have within the last seconds.
 	DiskSaturated bool `protobuf:"varint,80,opt,name=disk_saturated,json=diskSaturated,proto3" json:"disk_saturated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -529,6 +531,13 @@ func (x *Node) GetNotServing() string {
 		return x.NotServing
 	}
 	return ""
+}
+
+func (x *Node) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
 }
 
 func (x *Node) GetDiskSaturated() bool {
@@ -2048,7 +2057,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"assume_new\x18\x01 \x01(\bR\tassumeNew\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"(\n" +
 	"\fInitResponse\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\xd8\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xf8\n" +
 	"\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -2092,7 +2101,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0easides_to_keep\x18> \x03(\tR\fasidesToKeep\x12\x1a\n" +
 	"\bunlisted\x18F \x01(\bR\bunlisted\x12\x1f\n" +
 	"\vnot_serving\x18H \x01(\tR\n" +
-	"notServing\x12%\n" +
+	"notServing\x12\x1e\n" +
+	"\n" +
+	"recovering\x18I \x01(\bR\n" +
+	"recovering\x12%\n" +
 	"\x0edisk_saturated\x18P \x01(\bR\rdiskSaturated\x1ao\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x18\n" +

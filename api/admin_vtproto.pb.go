@@ -111,6 +111,7 @@ func (m *Node) CloneVT() *Node {
 	r.GivingUp = m.GivingUp
 	r.Unlisted = m.Unlisted
 	r.NotServing = m.NotServing
+	r.Recovering = m.Recovering
 	r.DiskSaturated = m.DiskSaturated
 	if rhs := m.Certificates; rhs != nil {
 		tmpContainer := make([]*Node_Certificate, len(rhs))
@@ -951,6 +952,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Recovering {
+		i--
+		if m.Recovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.NotServing) > 0 {
 		i -= len(m.NotServing)
@@ -2845,6 +2858,9 @@ func (m *Node) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Recovering {
+		n += 3
+	}
 	if m.DiskSaturated {
 		n += 3
 	}
@@ -4731,6 +4747,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NotServing = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recovering = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskSaturated", wireType)
@@ -9043,6 +9079,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NotServing = stringValue
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recovering = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskSaturated", wireType)
