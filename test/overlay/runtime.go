@@ -27,7 +27,9 @@ func (f Files) ReplayCommand(dir string, args ...string) (*exec.Cmd, error) {
 		return nil, err
 	}
 	cmd := exec.Command("go", slices.Concat([]string{"test", "-overlay", list, "-vet=off", "-trimpath", "-tags=invariants,replay"}, args)...)
-	cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // With -trimpath, every machine then builds the same program.
+	if !slices.Contains(args, "-race") { // The race detector needs cgo.
+		cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // With -trimpath, every machine then builds the same program.
+	}
 	return cmd, nil
 }
 

@@ -1,14 +1,18 @@
-// Replay runs the simulator's seeds so that a failure comes back when its seed is run again. It takes the flags of TestSeeds,
-// and -run, which chooses among the simulator's scenes.
+// Replay runs tests on simulated time so that a failure comes back when the same command is run again.
+//
+//	go run ./test/replay [PACKAGE...] [FLAGS FOR go test]
+//
+// With no package it runs the simulator's seeds, and takes the flags of TestSeeds. Other packages must use test/simulate.
 //
 // A seed fixes the faults and the load, but Go also chooses the order of goroutines, timers, select's cases and
-// maps' keys. So this builds the simulator on an edited copy of Go's runtime, in which those choices are fixed.
-// Only the simulator is built on that copy.
+// maps' keys. So this builds the tests on an edited copy of Go's runtime, in which those choices are fixed.
+// Only tests are built on that copy.
 package main
 
 import (
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/tallowmere/waybill/test/overlay"
 )
@@ -26,7 +30,11 @@ func run() error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	test, err := overlay.Files{}.ReplayCommand(dir, append([]string{"github.com/tallowmere/waybill/test/sim", "-run=^TestSeeds$"}, os.Args[1:]...)...)
+	args := os.Args[1:]
+	if len(args) == 0 || strings.HasPrefix(args[0], "-") {
+		args = append([]string{"github.com/tallowmere/waybill/test/sim", "-run=^TestSeeds$"}, args...)
+	}
+	test, err := overlay.Files{}.ReplayCommand(dir, args...)
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,8 @@ import (
 
 // Loopback is the simulator's network with no faults, and with TCP addresses, for tests that build their own clusters.
 type Loopback struct {
-	network *network
-	dials   atomic.Uint32
+	network      *network
+	dials, ports atomic.Uint32
 }
 
 // NewLoopback must be called in the bubble that will use the network. Bytes take about latency to arrive.
@@ -26,29 +26,37 @@ func NewLoopback(seed uint64, latency time.Duration) *Loopback {
 	return &Loopback{network: n}
 }
 
-// Listen also holds the real port, so that code which goes round this network reaches no other test's server.
+// firstPort is past those that Linux hands out, so that code which goes round this network reaches no other test's server.
+const firstPort = 61000
+
+// Listen gives the same ports in every run, since their order can decide which node is asked first.
 func (l *Loopback) Listen(at string) (net.Listener, error) {
-	held, err := net.Listen("tcp", at)
+	named, err := net.ResolveTCPAddr("tcp", at)
 	if err != nil {
 		return nil, err
 	}
-	listener := &loopbackListener{Listener: rpc.NewListener(held.Addr()), network: l.network, held: held}
+	if named.Port == 0 {
+		named.Port = firstPort + int(l.ports.Add(1))
+	}
 	l.network.mu.Lock()
 	defer l.network.mu.Unlock()
-	l.network.listeners[address(held.Addr().String())] = listener.Listener
+	if l.network.listeners[address(named.String())] != nil {
+		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: named, Err: os.NewSyscallError("bind", syscall.EADDRINUSE)}
+	}
+	listener := &loopbackListener{Listener: rpc.NewListener(named), network: l.network}
+	l.network.listeners[address(named.String())] = listener.Listener
 	return listener, nil
 }
 
 type loopbackListener struct {
 	*rpc.Listener
 	network *network
-	held    net.Listener
 }
 
 func (l *loopbackListener) Close() error {
 	l.network.mu.Lock()
 	defer l.network.mu.Unlock()
-	if l.held.Close() == nil {
+	if l.network.listeners[address(l.Addr().String())] == l.Listener {
 		delete(l.network.listeners, address(l.Addr().String()))
 	}
 	return l.Listener.Close()

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -26,7 +27,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/test/bubble"
 	"github.com/tallowmere/waybill/test/short"
-	"github.com/tallowmere/waybill/test/watchdog"
 )
 
 var (
@@ -37,9 +37,6 @@ var (
 	keep    = flag.String("keep", "", "a directory for the whole output of each seed that fails")
 	debug   = flag.Bool("debug", false, "show the nodes' debug logs")
 )
-
-// hangTime is real time, without the wait for a core. A seed takes about a second, and up to fifty times that under the race detector.
-const hangTime = 3 * time.Minute
 
 // TestSeeds checks promises P1 to P9 on whole clusters under faults.
 func TestSeeds(t *testing.T) {
@@ -78,7 +75,7 @@ func runHere(t *testing.T, seed uint64) {
 	}
 	cryptotest.SetGlobalRandom(t, seed)
 	bubble.Test(t, func(t *testing.T) {
-		go collectGarbage(t.Context())
+		go bubble.CollectGarbage(t.Context())
 		Run(seed, printer{t}, level)
 	})
 	for name, hits := range probe.Counts() {
@@ -103,14 +100,17 @@ var (
 
 func runApart(t *testing.T, seed uint64, run int, total *tally) error {
 	worker := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeeds$", fmt.Sprint("-seed=", seed), fmt.Sprint("-debug=", *debug))
-	worker.Env = append(os.Environ(), workerEnv...)
-	output, err := watchdog.Output(worker, hangTime)
+	output, err := runWorker(worker, 800, hangTime)
+	if errors.Is(err, errSampled) {
+		t.Logf("seed %d: %v", seed, err)
+		return nil
+	}
 	if worker.ProcessState == nil {
 		return err
 	}
 	total.add(output, worker.ProcessState, err != nil)
 	output = probeLine.ReplaceAll(output, nil)
-	if exact && !total.sameAsBefore(seed, output) {
+	if bubble.Exact && !total.sameAsBefore(seed, output) {
 		t.Errorf("seed %d: two runs differ", seed)
 	}
 	if err == nil {

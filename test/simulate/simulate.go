@@ -8,16 +8,24 @@
 package simulate
 
 import (
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill/test/bubble"
+	"github.com/tallowmere/waybill/test/watchdog"
 )
 
 const (
@@ -25,8 +33,10 @@ const (
 	worker, inBubble, ownBubble = "WAYBILL_WORKER", "bubble", "plain"
 	// nested is Go's refusal of a bubble inside another.
 	nested = "synctest.Run called from within a synctest bubble"
-	// only, if set to "simulated" or "real", leaves out the other kind of test.
-	only = "WAYBILL_TESTS"
+	// onlyReal, if set, leaves out the tests that test/replay can run.
+	onlyReal = "WAYBILL_ONLY_REAL_TIME"
+	// hangTime ends a loop that never waits, which keeps watch from running if the run is exact.
+	hangTime = 30 * time.Minute
 )
 
 // Main is a package's TestMain. The tests that it names run in the ordinary way, on real time and sockets.
@@ -41,9 +51,11 @@ func Main(m *testing.M, onRealTime ...string) {
 	tests := testsOf(m)
 	for i, test := range tests {
 		isReal := slices.Contains(onRealTime, test.Name)
-		switch kind := os.Getenv(only); {
-		case kind == "real" && !isReal, kind == "simulated" && isReal:
-			tests[i].F = func(t *testing.T) { t.Skipf("%s=%s", only, kind) }
+		switch {
+		case isReal && bubble.Exact:
+			tests[i].F = func(t *testing.T) { t.Skip("it needs real time, and so plain go test") }
+		case !isReal && os.Getenv(onlyReal) != "":
+			tests[i].F = func(t *testing.T) { t.Skip(onlyReal, "is set") }
 		case !isReal && !testing.Short(): // With -short, servertest starts no cluster.
 			tests[i].F = runApart
 		}
@@ -67,7 +79,8 @@ func testsOf(m *testing.M) []testing.InternalTest {
 // runApart runs a test in a process of its own, since pools would carry channels from one bubble to the next.
 func runApart(t *testing.T) {
 	t.Parallel()
-	output, err := runWorker(t, worker+"="+inBubble, "GOMAXPROCS=1", "GOGC=200")
+	// The names of temporary files repeat if the run does, and a name that is taken would cost another draw.
+	output, err := runWorker(t, append(bubble.Env(200), worker+"="+inBubble, "GOMAXPROCS=1", "TMPDIR="+scratch(t))...)
 	if strings.Contains(output, nested) { // The test makes a bubble of its own.
 		output, err = runWorker(t, worker+"="+ownBubble)
 	}
@@ -80,10 +93,18 @@ func runApart(t *testing.T) {
 	}
 }
 
+// scratch returns an empty directory whose path is short, and always as long.
+func scratch(t *testing.T) string {
+	dir := filepath.Join(os.TempDir(), "waybill-"+rand.Text())
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
 func runWorker(t *testing.T, env ...string) (string, error) {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], workerFlags(t.Name())...)
 	cmd.Env = slices.Concat([]string{"GORACE=atexit_sleep_ms=0"}, os.Environ(), env)
-	output, err := cmd.CombinedOutput()
+	output, err := watchdog.Output(cmd, hangTime)
 	if state := cmd.ProcessState; state != nil {
 		output = fmt.Appendf(output, "on simulated time, with %.2f s of CPU\n", (state.UserTime() + state.SystemTime()).Seconds())
 	}

@@ -2,11 +2,14 @@ package simulate
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/tallowmere/waybill/internal/network/socket"
@@ -25,8 +28,13 @@ func runInBubble(m *testing.M) {
 	var beats atomic.Int64
 	go watch(&beats)
 	today := time.Now()
-	bubble.Test(new(testing.T), func(*testing.T) {
+	if bubble.Exact {
+		today = time.Date(2027, time.June, 1, 0, 0, 0, 0, time.UTC)
+		cryptotest.SetGlobalRandom(new(testing.T), 1)
+	}
+	bubble.Test(new(testing.T), func(t *testing.T) {
 		time.Sleep(time.Until(today)) // A bubble begins in 2000, before the times in stored fixtures.
+		go bubble.CollectGarbage(t.Context())
 		socket.Simulated = sim.NewLoopback(1, latency)
 		http.DefaultTransport.(*http.Transport).DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 			return socket.Dial(ctx, address)
@@ -36,6 +44,10 @@ func runInBubble(m *testing.M) {
 				beats.Add(1)
 			}
 		}()
-		os.Exit(m.Run())
+		code := m.Run()
+		if bubble.Exact {
+			fmt.Printf("runs that did the same end with the same number: %x\n", rand.Uint64())
+		}
+		os.Exit(code)
 	})
 }

@@ -3,6 +3,7 @@ package watchdog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os/exec"
 	"syscall"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/prometheus/procfs"
 )
+
+// ErrHung says that Output has ended the process.
+var ErrHung = errors.New("hung")
 
 // Output is cmd.CombinedOutput, but ends a process that has taken longer than limit, with its goroutines' stacks.
 // Time in which the process wanted to run and could not does not count.
@@ -43,7 +47,7 @@ func Output(cmd *exec.Cmd, limit time.Duration) ([]byte, error) {
 	if err := <-ended; err == nil {
 		return output.Bytes(), nil
 	}
-	return fmt.Appendf(nil, "panic: hung for %v\n%s", limit, &output), fmt.Errorf("hung for %v", limit)
+	return fmt.Appendf(nil, "panic: hung for %v\n%s", limit, &output), fmt.Errorf("%w for %v", ErrHung, limit)
 }
 
 // look returns the CPU that a process has used, and whether a thread of it wants a core, waits for a disk or is stopped.

@@ -105,6 +105,8 @@ type Limits struct {
 	// NoLevelling keeps the node from levelling or shedding replicas and leases, so that they stay where a test has put them.
 	// It is off because stores would drift apart, and is only for such tests. See journal/bugs/test-changes.md.
 	NoLevelling bool
+	// NoPermits replaces the default of the setting quick_failover with off. It is for those tests too, where they run on real time.
+	NoPermits bool
 	// DirectPeers goes to the router.
 	DirectPeers int
 	// Admission is the calls and bytes of all work that the node holds at once.
@@ -124,6 +126,7 @@ func (l Limits) settings() policy.Values {
 	v := policy.Defaults()
 	v.RangeSize, v.DeadAfter = cmp.Or(l.SplitBytes, v.RangeSize), cmp.Or(l.DeadAfter, v.DeadAfter)
 	v.RepairRate = cmp.Or(uint64(l.Transport.SnapshotBytesPerSecond), v.RepairRate)
+	v.QuickFailover = v.QuickFailover && !l.NoPermits
 	return v
 }
 

@@ -117,6 +117,8 @@ func (c *Cluster) Config(i int) server.Config {
 	for _, option := range c.options {
 		option(&cfg)
 	}
+	// On real time, a busy machine can make any holder late enough to lose its lease.
+	cfg.Limits.NoPermits = cfg.Limits.NoLevelling && socket.Simulated == nil
 	if c.nodes[i].alone {
 		cfg.Join = c.Endpoints()[i : i+1]
 	}
