@@ -64,6 +64,7 @@ var edits = []struct{ file, old, with string }{
 	// The stream takes the place of preemption in mixing their order. The count of ticks includes the collector's.
 	{"runtime/proc.go", "if !haveSysmon && next {", "if replaying && next && (gp.bubble == nil || replayRand()%2 == 0) {"},
 	{"runtime/proc.go", "if pp.schedtick%61 == 0 &&", "if !replaying && pp.schedtick%61 == 0 &&"},
+	{"runtime/proc.go", "const randomizeScheduler = raceenabled", "const randomizeScheduler = false"},
 
 	// A collection takes no numbers from the stream, however often its caller is woken.
 	{"runtime/mgc.go", "func GC() {", "func GC() { defer func(was uint64) { replayState = was }(replayState)"},

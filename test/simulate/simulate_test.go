@@ -77,7 +77,7 @@ func TestVerdictsReachTheCaller(t *testing.T) {
 			if subject == "socket" || subject == "spin" {
 				cmd.Args = append(cmd.Args, "-standstill=300ms")
 			}
-			cmd.Env = append(os.Environ(), "SUBJECT="+subject, "WAYBILL_TESTS=")
+			cmd.Env = append(os.Environ(), "SUBJECT="+subject, "WAYBILL_ONLY_REAL_TIME=")
 			output, err := cmd.CombinedOutput()
 			require.Error(t, err)
 			require.Regexp(t, "(?s)--- FAIL: TestSubject.*"+want, string(output))
