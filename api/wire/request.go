@@ -30,6 +30,12 @@ func (r *Request) Begins() bool {
 	return r.Get.GetUncertainUntil() == 0 && r.Scan.GetUncertainUntil() == 0 && r.Get.GetClaim().GetPosition() == 0
 }
 
+// Unhurried reports whether the request is a committed part's resolution that nobody waits for. Its holder keeps it for the
+// range's next entry, or for some hundreds of milliseconds, so a late answer is no sign of a fault.
+func (r *Request) Unhurried() bool {
+	return !r.Urgent && r.Resolve.GetAttempt() != 0 && r.Resolve.GetTimestamp() != 0
+}
+
 // Bulk reports whether the request is a page of background work, which clients' requests go before.
 func (r *Request) Bulk() bool {
 	switch r.ImportStep.GetStep() {

@@ -49,6 +49,7 @@ func (c *conn) send(data []byte) {
 	}
 	n := c.network
 	n.sentTo[c.path.to] += len(data)
+	n.packets[c.path]++
 	delay := n.distances[c.path] + n.latency/2 + time.Duration(n.dice.Int64N(int64(n.latency+n.delays[c.path])))
 	c.peer.incoming = append(c.peer.incoming, packet{data, time.Now().Add(delay)})
 	if len(c.peer.incoming) == 1 {

@@ -37,13 +37,15 @@ type network struct {
 	distances map[path]time.Duration
 	// sentTo counts bytes.
 	sentTo map[address]int
+	// packets counts writes.
+	packets map[path]int
 }
 
 func newNetwork(d dice) *network {
 	return &network{
 		dice: d, latency: between(d, 50*time.Microsecond, 5*time.Millisecond),
 		listeners: map[address]*rpc.Listener{}, blocks: map[path]int{}, delays: map[path]time.Duration{},
-		distances: map[path]time.Duration{}, sentTo: map[address]int{},
+		distances: map[path]time.Duration{}, sentTo: map[address]int{}, packets: map[path]int{},
 	}
 }
 

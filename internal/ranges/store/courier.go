@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/network/reactor"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
 
@@ -22,9 +23,12 @@ var (
 const (
 	// A request that is unanswered for longer than a store would hold it was probably lost.
 	courierPatience = holdTime + 500*time.Millisecond
-	// A peer is watched once a request has waited for two looks. Without permits, one that misses heartbeats loses its requests after unheardLooks.
-	courierLook  = 10 * time.Millisecond
-	unheardLooks = 5
+	// A peer is watched once a request that somebody waits for is lateQuestion old, and from then on it has a look in each courierLook.
+	lateQuestion, courierLook = 25 * time.Millisecond, 10 * time.Millisecond
+	// Without permits, a peer that misses heartbeats loses the requests that are unheardTime old.
+	unheardTime = 50 * time.Millisecond
+	// A request that nobody waits for has a look only so often.
+	unhurriedLook = 250 * time.Millisecond
 	// A parcel starts with room for firstParcelBytes, and takes nothing more once it has parcelBytes.
 	firstParcelBytes = 512
 	parcelBytes      = 32 << 10
@@ -41,15 +45,24 @@ type courier struct {
 	// mail is the parcels that leave with the next beat.
 	mail []replica.Envelope
 	// lastID starts at random, so that an answer to an earlier incarnation is not taken for another's.
-	lastID  uint64
-	asked   map[uint64]question
-	looking bool
+	lastID uint64
+	asked  map[uint64]question
+	looker *reactor.Task
 }
 
 type question struct {
-	to   wire.StoreID
-	sent time.Duration
-	done func(*wire.Response)
+	to        wire.StoreID
+	sent      time.Duration
+	unhurried bool
+	done      func(*wire.Response)
+}
+
+// nextLook returns how soon a question of some age needs one.
+func (q question) nextLook(waited time.Duration) time.Duration {
+	if q.unhurried {
+		return unhurriedLook
+	}
+	return max(lateQuestion-waited, courierLook)
 }
 
 // AskPeer sends a small Prepare or Resolve to another store, unless that is no live peer of this one. It then
@@ -63,14 +76,12 @@ func (s *Store) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire.Resp
 	c.mu.Lock()
 	if c.asked == nil {
 		c.asked, c.lastID = map[uint64]question{}, rand.Uint64()>>24&^answerBit
+		c.looker = s.cfg.Reactor.NewTask(reactor.Replication, s.giveUpQuestions)
 	}
 	c.lastID += 2
-	id := c.lastID
-	c.asked[id] = question{to, s.env.Mono(), done}
-	if !c.looking {
-		c.looking = true
-		time.AfterFunc(courierLook, s.giveUpQuestions)
-	}
+	id, q := c.lastID, question{to, s.env.Mono(), req.Unhurried(), done}
+	c.asked[id] = q
+	c.looker.WakeAfter(q.nextLook(0))
 	c.mu.Unlock()
 	s.pack(to, id, req, req.Urgent)
 	return true
@@ -176,21 +187,24 @@ func (s *Store) takeAnswer(from wire.StoreID, id uint64, data []byte) {
 
 // giveUpQuestions ends those whose answers will hardly come any more.
 func (s *Store) giveUpQuestions() {
-	c, now := &s.courier, s.env.Mono()
+	c, now, next := &s.courier, s.env.Mono(), unhurriedLook
 	var lost []question
 	var late []wire.StoreID
 	c.mu.Lock()
 	for id, q := range c.asked {
-		switch waited := now - q.sent; {
-		case waited > courierPatience, waited > unheardLooks*courierLook && !s.Heard(q.to), s.closed.Load(), s.StillSilent(q.to):
+		waited := now - q.sent
+		switch {
+		case waited > courierPatience, waited > unheardTime && !s.Heard(q.to), s.closed.Load(), s.StillSilent(q.to):
 			delete(c.asked, id)
 			lost = append(lost, q)
-		case waited > 2*courierLook && !slices.Contains(late, q.to):
+			continue
+		case waited >= lateQuestion && !q.unhurried && !slices.Contains(late, q.to):
 			late = append(late, q.to)
 		}
+		next = min(next, q.nextLook(waited))
 	}
-	if c.looking = len(c.asked) > 0; c.looking {
-		time.AfterFunc(courierLook, s.giveUpQuestions)
+	if len(c.asked) > 0 {
+		c.looker.WakeAfter(next)
 	}
 	c.mu.Unlock()
 	for _, store := range late {
