@@ -21,7 +21,10 @@ import (
 	"github.com/tallowmere/waybill/internal/programs/workload/ledger"
 )
 
-const linkEvery = 5 * time.Second
+const (
+	linkEvery   = 5 * time.Second
+	coldImports = 8
+)
 
 // standbyDrill runs the ledger workload on a primary while a standby follows, and then promotes that.
 type standbyDrill struct {
@@ -44,7 +47,11 @@ func (b *bench) standbyCommand() *cobra.Command {
 		Use: "standby", Short: "A standby's lag and CPU time under the ledger workload, and its promotion while a node dies", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return d.run(cmd.Context()) },
 	}
-	flags := cmd.Flags()
+	cmd.AddCommand(&cobra.Command{
+		Use: "rejoin", Short: "How long an old primary takes to rejoin after both clusters have taken writes, and a switch back", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return d.onTwoClusters(cmd.Context(), d.rejoin) },
+	})
+	flags := cmd.PersistentFlags()
 	flags.StringVar(&d.standbyCPUs, "standby-cpus", "26-31", "the standby's `cores`")
 	flags.IntVar(&d.clients, "clients", 16, "how many programs send the traffic")
 	flags.Float64Var(&d.coldGB, "cold-gb", 0, "gigabytes of further rows, which the traffic leaves alone")
@@ -52,7 +59,7 @@ func (b *bench) standbyCommand() *cobra.Command {
 	return cmd
 }
 
-func (d *standbyDrill) run(ctx context.Context) (err error) {
+func (d *standbyDrill) run(ctx context.Context) error {
 	job := workload.Config{
 		Mix: ledger.Mixes()[0], Seed: d.seed, Shipments: d.rows, Ranges: d.rows / 1000, LeaseMoves: float64(d.rows / 3000), Rate: d.rate(), Duration: d.duration,
 		Handles: d.clients, Processes: d.clients, Skip: []string{workload.StepRestores}, Logf: log.Printf,
@@ -60,6 +67,17 @@ func (d *standbyDrill) run(ctx context.Context) (err error) {
 	if err := job.Validate(); err != nil {
 		return err
 	}
+	return d.onTwoClusters(ctx, func(ctx context.Context) error {
+		applied, err := d.accompany(ctx, job)
+		if err != nil {
+			return err
+		}
+		return d.compare(ctx, applied)
+	})
+}
+
+// onTwoClusters runs a scene once the standby has begun to load the primary's cold rows.
+func (d *standbyDrill) onTwoClusters(ctx context.Context, scene func(context.Context) error) (err error) {
 	first, second := d.Config, d.Config
 	first.WaybillPort, second.WaybillPort, second.CPUs = d.Port, d.Port+100, d.standbyCPUs
 	if d.primary, err = first.StartWaybill(ctx, true); err != nil {
@@ -73,19 +91,19 @@ func (d *standbyDrill) run(ctx context.Context) (err error) {
 	if err := d.begin(ctx); err != nil {
 		return err
 	}
-	applied, err := d.accompany(ctx, job)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.compare(ctx, applied), d.standby.Cluster.Crashed())
+	return errors.Join(scene(ctx), d.standby.Cluster.Crashed())
+}
+
+// coldRows returns how many rows each of the imports has.
+func (d *standbyDrill) coldRows() int {
+	return int(d.coldGB * 1e9 / coldImports / float64(len(bulkKey("cold/0/", 0))+valueBytes))
 }
 
 // begin imports the cold rows, and has the standby follow the primary's backup.
 func (d *standbyDrill) begin(ctx context.Context) (err error) {
-	const imports = 8
 	var group errgroup.Group
-	each := int(d.coldGB * 1e9 / imports / float64(len(bulkKey("cold/0/", 0))+valueBytes))
-	for n := uint64(0); n < imports && each > 0; n++ {
+	each := d.coldRows()
+	for n := uint64(0); n < coldImports && each > 0; n++ {
 		group.Go(func() error {
 			_, err := d.primary.DB.ImportRows(ctx, func(yield func(waybill.Row, error) bool) {
 				prefix, random := fmt.Sprintf("cold/%d/", n), rand.New(rand.NewPCG(d.seed, n))

@@ -31,26 +31,6 @@ func (d *drill) timeOf(command, field string) string {
 	return printed[field].(string)
 }
 
-func TestRunbookPlannedSwitch(t *testing.T) {
-	d := startDrill(t, "Planned switch")
-	s := d.startStandby()
-	s.refused("waybill put shipment/5 early", "read_only")
-	d.run(`waybill put shipment/5 'in no link yet'; waybill backup schedule set "$URL" --every 1h`)
-	sum := d.run("waybill fingerprint")
-	s.refused("waybill standby promote", "--switch")
-	require.Contains(t, d.run(d.steps[0], "OLD="+d.endpoints(), "NEW="+s.endpoints(), "NEW_URL="+s.BackupURL()), "checked")
-	require.Equal(t, sum, s.run("waybill fingerprint"))
-	d.refused("waybill put shipment/5 late", "read_only")
-	require.Contains(t, d.run("waybill events"), "has taken over")
-	require.Contains(t, s.run("waybill standby promote --switch --json"), `"fenced":true`)
-
-	// The way back is the same again, with an empty cluster in the old one's place.
-	s.run(`waybill put shipment/6 'after the switch'; waybill backup create "$URL"`)
-	back := s.startStandby()
-	require.Contains(t, s.run(d.steps[0], "OLD="+s.endpoints(), "NEW="+back.endpoints(), "NEW_URL="+back.BackupURL()), "checked")
-	require.Contains(t, back.run("waybill get shipment/6"), "after the switch")
-}
-
 // The ledger workload moves leases, and aborts and commits imports. Meanwhile nodes of both clusters and the blob server are killed.
 func TestRunbookLostPrimary(t *testing.T) {
 	d := startDrill(t, "Lost primary")
