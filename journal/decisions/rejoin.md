@@ -38,7 +38,7 @@ Its first link is a full backup, and blocks have no bounds in time. Reading it w
 
 ## Figures
 
-FIGURES
+`bench standby rejoin` has both clusters overwrite random rows, so the old primary gives up as many versions as it must catch up on.
 
 ## What stands in the way
 

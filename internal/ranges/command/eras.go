@@ -97,7 +97,7 @@ var refused = [...][]Cause{
 	ShowAt:     {Reverted, BeforeFill},
 	ScanOn:     {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
 	ReadOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
-	FollowTo:   {WhileEmpty, LeftWithPrimary, GivenUp},
+	FollowTo:   {GivenUp, WhileEmpty, LeftWithPrimary},
 	CutAt:      {BeforeLoss},
 	FollowFrom: {BeforeLoss, ReadEmpty, WhileEmpty, LeftWithPrimary, GivenUp},
 	FollowBare: {BeforeLoss, ReadEmpty, BeforeFoundLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
