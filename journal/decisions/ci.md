@@ -51,8 +51,24 @@ guard only against a hang, and are now an hour.
 ## Runs that repeat
 
 The simulator's scenes and its planted bugs now run on the runtime of `test/replay`, as its seeds did. Four scenes, run twice, gave the same logs.
-The simulator's run under the race detector cannot, since that runtime is built without cgo. Nor do the tests under `test/simulate`: they use real files and processes, and that runtime has no monitor
-to take a thread back from a system call.
+
+I first wrote that the race detector and the tests under `test/simulate` could not run on it. Both guesses were wrong, and [they now do](repeatable-seeds.md#the-other-tests-on-simulated-time).
+
+## The race detector gets a sample of the simulator
+
+On a machine of about half the speed, a whole run took 52 minutes and failed again: a seed passed its three minutes, now of CPU, and a scene its nine. Neither was hung.
+That stage alone took 41 minutes. Without the detector, the 337 scenes take 1,860 s of CPU, and the heaviest 61 take over half of that. The detector costs seven to ten times.
+
+| Option | Verdict |
+|---|---|
+| Limits ten times as long under the detector | Done, for `go test -race`. By itself it leaves CI far over 30 minutes |
+| A list of heavy scenes to leave out | Not built. It would go stale, and those scenes would get no detector at all |
+| Each seed and scene for 30 s of CPU (`-sample`) | Chosen. The stage has a bound on any machine. Since runs repeat, a slower machine runs a part of what a faster one has passed |
+
+The price: a race in the later part of about half of the scenes is found only by `go run ./test/replay -run . -race`, which CI does not run. Every assertion is still judged, without the detector.
+
+The same run failed a test of hints, on real sockets, whose lease moved in its midst. By its hints, a permit had lapsed on the busy machine; I did not reproduce it.
+Tests that ask for their leases to be held now run without permits if they are on real time.
 
 ## Two cores
 

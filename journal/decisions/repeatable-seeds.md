@@ -36,3 +36,15 @@ CI used to try new orders each time that it ran. It now does so only when the co
 ## A wrong guess
 
 A mutex goes by real time in handing itself to a starved waiter. Fixing that changed no run that we compared.
+
+## The other tests on simulated time
+
+About 750 tests of whole clusters run under `test/simulate`, and CI ran each twice in an order of Go's choosing. Their disks are in memory, so the same runtime serves them. Each run prints one last random number, by which two were compared.
+
+| After fixing | Tests whose two runs differed |
+|---|---|
+| The runtime, the date, `crypto/rand`, and a temporary directory for each test | 260 of 732 |
+| Ports, which came from the kernel, and decide which node is asked first | 6 of 659 |
+
+I did not trace those six. Under the race detector, Go shuffles its queues with numbers that belong to the thread, and the comparison of seeds failed. With that off, three of three repeated.
+Plain `go test` still tries a new order each time.
