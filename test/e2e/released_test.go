@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,10 +26,14 @@ import (
 // The commits of the releases.
 const firstRelease, secondRelease, thirdRelease, fourthRelease, lastRelease = "e96c8f4", "6de72b7", "72cf4eef", "c0f6c2cb", protocol.LastRelease
 
+// builds has a function for each release that builds it once, for all the tests that want it.
+var builds sync.Map
+
 func buildReleased(t *testing.T, released string) string {
-	dir := t.TempDir()
-	build := exec.Command("sh", "-ec", `git -C ../.. archive "$0" | tar -xC "$1"; cd "$1"; go build -o waybill ./cmd/waybill`, released, dir)
-	output, err := build.CombinedOutput()
+	dir := filepath.Join(filepath.Dir(binary), released)
+	command := exec.Command("sh", "-ec", `mkdir "$1"; git -C ../.. archive "$0" | tar -xC "$1"; cd "$1"; go build -o waybill ./cmd/waybill`, released, dir)
+	build, _ := builds.LoadOrStore(released, sync.OnceValues(command.CombinedOutput))
+	output, err := build.(func() ([]byte, error))()
 	require.NoError(t, err, "%s", output)
 	return filepath.Join(dir, "waybill")
 }
