@@ -99,10 +99,10 @@ func recoverOutOfReach(t *testing.T, disk *crashfs.FS, nowhere string) {
 	require.NoError(t, member.Save(disk, store.Members, table))
 	require.NoError(t, store.Close())
 
-	survey, err := rescue.Take(disk, servertest.Dir)
+	survey, err := server.Survey(disk, servertest.Dir)
 	require.NoError(t, err)
 	plan, err := rescue.NewPlan([]*rescue.Survey{survey}, []uint32{2, 3})
 	require.NoError(t, err)
 	plan.LostAt = map[uint32]string{2: nowhere, 3: nowhere}
-	require.NoError(t, plan.Apply(t.Context(), disk, servertest.Dir))
+	require.NoError(t, server.Apply(t.Context(), plan, disk, servertest.Dir))
 }

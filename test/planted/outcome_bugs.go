@@ -45,7 +45,7 @@ var outcomeBugs = []bug{
 	},
 	{
 		"R20", "a recovered node reverts although others have gone on with another choice",
-		[]edit{{"internal/node/rewind/gate.go", "r.written <= g.order.Stopped", "r.written <= g.order.Stopped || r.To != g.order.To"}},
+		[]edit{{"internal/node/rewind/gate.go", "r.written <= order.Stopped", "r.written <= order.Stopped || r.To != order.To"}},
 		"./internal/node/rescue", "TestLateNodeWithAnotherChoiceRevertsNothingThatWasServed",
 	},
 	{

@@ -67,6 +67,11 @@ var scenes = []struct {
 	{"revert interrupted and repeated", revertRepeated},
 	{"rows imported twice", rowsImportedTwice},
 	{"word forgotten", wordForgotten},
+	{whileRunning + ", with the wrong nodes", runningWithTheWrongNodes},
+	{whileRunning + ", interrupted and repeated", runningInterruptedAndRepeated},
+	{whileRunning + ", and survivors restart", runningWhileSurvivorsRestart},
+	{whileRunning + ", and a lost node returns", runningWhileALostNodeReturns},
+	{whileRunning + ", and then stopped", runningThenStopped},
 }
 
 func TestSlips(t *testing.T) {
@@ -83,11 +88,13 @@ func TestSlips(t *testing.T) {
 			t.Parallel()
 			port := <-ports
 			t.Cleanup(func() { ports <- port })
-			zones := 0
+			zones, spare := 0, 0
 			if strings.HasPrefix(scene.name, "zone") {
 				zones = 3
+			} else if strings.HasPrefix(scene.name, whileRunning) {
+				spare = 2
 			}
-			r := startRun(t, binary, port, seed, zones)
+			r := startRun(t, binary, port, seed, zones, spare)
 			scene.play(r)
 			r.check()
 		})

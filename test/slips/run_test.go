@@ -37,12 +37,12 @@ type run struct {
 	renamed bool
 }
 
-func startRun(t *testing.T, binary string, port, seed, zones int) *run {
+func startRun(t *testing.T, binary string, port, seed, zones, spare int) *run {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	r := &run{t: t, ctx: ctx, dice: rand.New(rand.NewPCG(uint64(seed), 0)), binary: binary, port: port, load: &load{}}
 	if zones == 0 {
-		r.found(dev.Config{Nodes: 4 + r.dice.IntN(2)})
+		r.found(dev.Config{Nodes: 4 + spare + r.dice.IntN(2)})
 	} else {
 		r.found(dev.Config{Nodes: 2 * zones, Zones: zones})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 )
 
 // Stores that a recovery has given up may still run, and have an operator abandon the survivors. Were each side to believe
@@ -33,6 +34,41 @@ func (t *Table) GivenUp() []wire.StoreID {
 	return t.givenUp
 }
 
+// Expect makes this store a survivor of a recovery that may give some others up while it runs. It then follows gossip that has
+// done so, where any other store would find that it has missed the recovery.
+func (t *Table) Expect(lost []wire.StoreID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expected = Union(t.expected, lost)
+}
+
+// GiveUp ends the lives of some stores, which all survivors must have been told to expect.
+func (t *Table) GiveUp(lost []wire.StoreID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.giveUp(lost)
+}
+
+func (t *Table) giveUp(lost []wire.StoreID) {
+	t.givenUp = Union(t.givenUp, lost)
+	var records []*wire.Member
+	for _, e := range t.ordered {
+		records = append(records, e.record)
+	}
+	putBack := LastPutBack(records)
+	for _, store := range lost {
+		if m := t.nodes[wire.NodeOf(store)]; m != nil && m.record.Store <= store && m.record.Store != t.self {
+			t.put(NextLife(store, m.record, putBack), never)
+		}
+	}
+	t.announce()
+}
+
+// NextLife returns the record that ends a lost store's life, as a grant of its next one would. Its node's last record may be nil.
+func NextLife(lost wire.StoreID, last *wire.Member, putBack hlc.Timestamp) *wire.Member {
+	return &wire.Member{Store: wire.NewStoreID(wire.NodeOf(lost), wire.LifeOf(lost)+1), Address: last.GetAddress(), Zone: last.GetZone(), LostKnowing: putBack}
+}
+
 // Rival gives a store that has been through a recovery without this one, which has been through another. It is meant for one receiver.
 func (t *Table) Rival() <-chan wire.StoreID { return t.rival }
 
@@ -60,6 +96,9 @@ func (t *Table) disowns(news *wire.Gossip) bool {
 
 // heeds acts on the recoveries that news tells of, and reports whether the rest of it counts.
 func (t *Table) heeds(news *wire.Gossip) bool {
+	if !covers(t.givenUp, news.GivenUp) && covers(Union(t.givenUp, t.expected), news.GivenUp) {
+		t.giveUp(news.GivenUp)
+	}
 	disowned, missed := t.disowns(news), !covers(t.givenUp, news.GivenUp)
 	switch {
 	case disowned && missed:

@@ -51,6 +51,7 @@ type Table struct {
 	nodes          map[uint32]*entry
 	ordered        []*entry // by node number
 	givenUp        []wire.StoreID
+	expected       []wire.StoreID // see Expect
 	policy         *wire.Policy
 	policySequence uint64
 	sequence       uint64 // counts changes, so that a peer can ask for those it lacks

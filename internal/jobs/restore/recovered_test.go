@@ -65,7 +65,7 @@ func (c *cluster) recoverBy(choose func(*rescue.Plan) error, lost ...int) *rescu
 			numbers = append(numbers, uint32(i+1))
 			continue
 		}
-		survey, err := rescue.Take(c.Disk(i), servertest.Dir)
+		survey, err := server.Survey(c.Disk(i), servertest.Dir)
 		require.NoError(c.t, err)
 		survivors, surveys = append(survivors, i), append(surveys, survey)
 	}
@@ -73,7 +73,7 @@ func (c *cluster) recoverBy(choose func(*rescue.Plan) error, lost ...int) *rescu
 	require.NoError(c.t, err)
 	require.NoError(c.t, choose(plan))
 	for _, i := range survivors {
-		require.NoError(c.t, plan.Apply(c.t.Context(), c.Disk(i), servertest.Dir))
+		require.NoError(c.t, server.Apply(c.t.Context(), plan, c.Disk(i), servertest.Dir))
 	}
 	if len(survivors) == 1 {
 		c.SetAlone(survivors[0])

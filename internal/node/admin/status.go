@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -118,6 +119,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeSilence(r)
 	r.Notes = append(r.Notes, f.lookups...)
 	f.judgeServing(r)
+	f.judgeRecovery(r)
 	f.judgeNodes(r)
 	f.judgeUnguarded(r)
 	f.judgeClocks(r)
@@ -254,8 +256,8 @@ func (f findings) judgeRanges(r report) {
 	r.UnavailableRanges = uint32(len(unavailable))
 	if len(unavailable) > 0 {
 		r.problem("No node serves %s: %s. A range needs a majority of its replicas; see 'waybill range list --unavailable', "+
-			"and if their disks are gone for good, 'waybill recover --help'.",
-			count(len(unavailable), "range"), examples(unavailable))
+			"and if their disks are gone for good, '%s'.",
+			count(len(unavailable), "range"), examples(unavailable), f.wayToRecover())
 		judgeSystemRanges(r, unavailable, func(store wire.StoreID) bool { return live[store] })
 	}
 	for _, want := range slices.Sorted(maps.Keys(short)) {
@@ -264,6 +266,26 @@ func (f findings) judgeRanges(r report) {
 	if f.rangesErr != nil {
 		r.problem("Not all ranges could be checked: %v.", f.rangesErr)
 	}
+}
+
+func (f findings) judgeRecovery(r report) {
+	if i := slices.IndexFunc(f.nodes, (*api.Node).GetRecovering); i >= 0 {
+		r.problem("A recovery is unfinished at node %d, so backups and new nodes wait. Unless 'waybill recover run' is still running, repeat it.", f.nodes[i].Id)
+	}
+}
+
+// wayToRecover returns a command that changes nothing. It names all silent nodes, since a recovery needs every other.
+func (f findings) wayToRecover() string {
+	var silent []string
+	for _, n := range f.nodes {
+		if !n.Live {
+			silent = append(silent, strconv.Itoa(int(n.Id)))
+		}
+	}
+	if len(silent) < 2 || len(silent) > maxExamples || 2*len(silent) >= len(f.nodes) {
+		return "waybill recover --help"
+	}
+	return "waybill recover run --lost " + strings.Join(silent, ",")
 }
 
 // judgeSystemRanges says what stops with those of the unavailable ranges that are the cluster's own.

@@ -5,50 +5,41 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
-	"github.com/tallowmere/waybill/internal/node/server"
 )
 
-// Apply leaves its share of the plan with the store in a stopped node's directory, in place of any other.
+// Apply leaves its share of the plan with a stopped store, in place of any other.
 // It changes none of the store's data, nor its survey.
-func (p *Plan) Apply(ctx context.Context, disk vfs.FS, dir string) (err error) {
+func (p *Plan) Apply(ctx context.Context, store share.Store) error {
 	if err := p.checkOddRows(); err != nil {
 		return err
 	}
-	store, err := server.OpenStopped(disk, dir)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, store.Close()) }()
-	own, err := take(store.Store)
+	own, err := Take(store)
 	switch {
 	case err != nil:
 		return err
 	case slices.Contains(p.lost, wire.NodeOf(own.Store)):
-		return refuse("%s has the store of node %d, which is named in --lost", dir, wire.NodeOf(own.Store))
+		return refuse("%s has the store of node %d, which is named in --lost", store.Disk.PathDir(store.Root), wire.NodeOf(own.Store))
 	case !own.sameStore(p.surveys[own.Store]):
 		return refuse("node %d's store is not as its survey has it: stop all surviving nodes, and survey each again", wire.NodeOf(own.Store))
 	}
 	if err := p.CheckStopped(ctx); err != nil {
 		return err
 	}
-	s := p.shareOf(own.Store)
+	s := p.shareOf(own.Store, p.common())
 	s.Applied = hlc.Timestamp(time.Now().UnixNano())
 	if err := p.checkClock(s.Applied); err != nil {
 		return err
 	}
-	return s.Save(disk, store.Paths)
+	return s.Save(store.Disk, store.Paths)
 }
 
 // clockSlack is more than right clocks differ by, and than a write lies ahead of them.
@@ -92,10 +83,14 @@ func (p *Plan) lostStores() (stores []wire.StoreID) {
 	return stores
 }
 
-func (p *Plan) shareOf(store wire.StoreID) *share.Share {
+// common returns what all shares have.
+func (p *Plan) common() share.Share {
 	s := &share.Share{
 		Order: p.order(), Survivors: p.stores(), Lost: p.lostStores(), Addresses: p.addresses(), Version: protocol.Newest, Loss: encode(p.loss()),
 		Generation: p.generation, LastNode: slices.Max(slices.Collect(maps.Keys(p.latest))), StandbyEnd: p.standbyEnd, Unloaded: p.unloaded(),
+	}
+	if p.running() {
+		p.adaptToRunning(s)
 	}
 	s.Order.Plan, s.Order.Serial = p.ID(), p.lastOrder().Serial+1
 	s.Order.GivenUp = member.Union(s.Lost, p.lastOrder().GivenUp)
@@ -103,6 +98,11 @@ func (p *Plan) shareOf(store wire.StoreID) *share.Share {
 		s.Order.GivenUp = member.Union(s.Order.GivenUp, survey.GivenUp)
 	}
 	p.part(s)
+	return *s
+}
+
+func (p *Plan) shareOf(store wire.StoreID, common share.Share) *share.Share {
+	s := &common
 	// A survey has a range before those that split from it.
 	for _, r := range p.surveys[store].Replicas {
 		if slices.ContainsFunc(p.Changes, func(c Change) bool { return c.From != nil && p.rootOf(c.From) == p.rootOf(r) }) {

@@ -45,7 +45,7 @@ func TestSurvivorThatStartsWithItsClockBehindHidesNoLoss(t *testing.T) {
 	c.Stop(0)
 	lost := must(c.db.Put(c.ctx, key(1), []byte("lost")))
 	c.planFor(2, 3)
-	c.apply(c.plan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, 2, 3), 0)
+	c.apply(c.plan([]*rescue.Survey{must(server.Survey(c.Disk(0), servertest.Dir))}, 2, 3), 0)
 	c.SetAlone(0)
 	offset.Store(int64(-time.Minute))
 	c.Launch(0)
@@ -73,7 +73,7 @@ func TestSurvivorThatStartsWithItsClockAheadDatesNoLossInTheFuture(t *testing.T)
 		c.Crash(i)
 	}
 	survivors := []int{0, 3}
-	c.apply(c.plan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir)), must(rescue.Take(c.Disk(3), servertest.Dir))}, 2, 3), survivors...)
+	c.apply(c.plan([]*rescue.Survey{must(server.Survey(c.Disk(0), servertest.Dir)), must(server.Survey(c.Disk(3), servertest.Dir))}, 2, 3), survivors...)
 	c.Launch(3)
 	offset.Store(int64(time.Hour))
 	c.Launch(0)
@@ -81,7 +81,7 @@ func TestSurvivorThatStartsWithItsClockAheadDatesNoLossInTheFuture(t *testing.T)
 
 	var latest hlc.Timestamp
 	for _, i := range survivors {
-		for _, r := range must(rescue.Take(c.Disk(i), servertest.Dir)).Replicas {
+		for _, r := range must(server.Survey(c.Disk(i), servertest.Dir)).Replicas {
 			latest = max(latest, r.Recovered)
 		}
 	}
@@ -92,7 +92,7 @@ func TestSurvivorThatStartsWithItsClockAheadDatesNoLossInTheFuture(t *testing.T)
 func TestPlanIsRefusedIfTheSurvivorsClocksDisagree(t *testing.T) {
 	c := start(t, 3)
 	c.planFor(2, 3)
-	survey := must(rescue.Take(c.Disk(0), servertest.Dir))
+	survey := must(server.Survey(c.Disk(0), servertest.Dir))
 	survey.Taken = hlc.Add(survey.Taken, time.Hour)
-	require.ErrorContains(t, c.plan([]*rescue.Survey{survey}, 2, 3).Apply(c.ctx, c.Disk(0), servertest.Dir), "set the survivors' clocks right")
+	require.ErrorContains(t, server.Apply(c.ctx, c.plan([]*rescue.Survey{survey}, 2, 3), c.Disk(0), servertest.Dir), "set the survivors' clocks right")
 }

@@ -34,7 +34,7 @@ func TestPartOfACutRangeKeepsOnlyItsReadsInThatRange(t *testing.T) {
 		batch.SetRecord(name.Kind, name.Key, name.Id, command.Encode(part))
 		require.NoError(t, batch.Commit())
 	})
-	require.NoError(t, c.planFor(3).Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(t, server.Apply(c.ctx, c.planFor(3), c.Disk(0), servertest.Dir))
 	require.NoError(t, carryOut(c.ctx, c.Cluster))
 
 	var kept command.Part

@@ -17,6 +17,7 @@ type Loss struct {
 	Earlier hlc.Timestamp `json:",string"`
 	Doubts  []Part
 	Imports []uint64
+	Aged    bool `json:",omitempty"`
 	// Stores are the lost ones, and Generations those that the rescued ranges start with.
 	Stores      []wire.StoreID
 	Generations []uint64
@@ -32,7 +33,7 @@ func loadLoss(store share.Store) (loss Loss, _ error) {
 
 func (p *Plan) loss() Loss {
 	loss := Loss{
-		Changes: p.Admitted(), Whole: p.Whole, Earlier: p.Earlier, Doubts: p.Doubts, Imports: p.Imports,
+		Changes: p.Admitted(), Whole: p.Whole, Earlier: p.Earlier, Doubts: p.Doubts, Imports: p.Imports, Aged: p.Aged,
 		Stores: slices.Clone(p.earlier.Stores), Generations: append(slices.Clone(p.earlier.Generations), p.generation),
 	}
 	for d := range p.descriptors {
@@ -85,7 +86,7 @@ func (p *Plan) checkNotRepeated() error {
 			left = slices.DeleteFunc(left, func(node uint32) bool { return node == wire.NodeOf(store) })
 		}
 	}
-	if done := p.lastOrder().Done; done != 0 && len(p.Changes) == 0 && len(p.lost) > 0 && len(left) == 0 {
+	if done := p.lastOrder().Done; done != 0 && !p.running() && len(p.Changes) == 0 && len(p.lost) > 0 && len(left) == 0 {
 		return refuse("the recovery from the loss of these nodes was finished at %s, and no range needs another: start the nodes", hlc.Format(done))
 	}
 	return nil
@@ -95,16 +96,20 @@ func (p *Plan) checkNotRepeated() error {
 func (p *Plan) inherit() {
 	for _, store := range p.stores() {
 		if loss := p.surveys[store].Loss; !p.finished(p.surveys[store]) && !p.isOver(loss) {
-			if loss.Whole != 0 {
-				p.lowerWhole(loss.Whole)
-			}
-			p.Earlier = max(p.Earlier, loss.Earlier)
-			p.Doubts, p.Imports = append(p.Doubts, loss.Doubts...), append(p.Imports, loss.Imports...)
-			p.earlier.Changes = append(p.earlier.Changes, loss.Changes...)
-			p.earlier.Stores = append(p.earlier.Stores, loss.Stores...)
-			p.earlier.Generations = append(p.earlier.Generations, loss.Generations...)
+			p.takeOn(loss)
 		}
 	}
+}
+
+func (p *Plan) takeOn(loss Loss) {
+	if loss.Whole != 0 {
+		p.lowerWhole(loss.Whole)
+	}
+	p.Earlier = max(p.Earlier, loss.Earlier)
+	p.Doubts, p.Imports = append(p.Doubts, loss.Doubts...), append(p.Imports, loss.Imports...)
+	p.earlier.Changes = append(p.earlier.Changes, loss.Changes...)
+	p.earlier.Stores = append(p.earlier.Stores, loss.Stores...)
+	p.earlier.Generations = append(p.earlier.Generations, loss.Generations...)
 }
 
 // Admitted returns, in key order, the changes of this plan and of the earlier ones that it completes.

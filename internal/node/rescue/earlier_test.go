@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -13,14 +14,14 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 	c := start(t, 3)
 	c.put(key(1), "kept")
 	plan := func() *rescue.Plan {
-		return must(rescue.NewPlan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
+		return must(rescue.NewPlan([]*rescue.Survey{must(server.Survey(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
 	}
 	for i := range 3 {
 		c.Stop(i)
 	}
 	first := plan()
 	require.NotZero(t, first.Whole)
-	require.NoError(t, first.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(t, server.Apply(c.ctx, first, c.Disk(0), servertest.Dir))
 	require.NoError(t, carryOut(c.ctx, c.Cluster))
 	for range 2 {
 		c.Crash(0)
@@ -29,7 +30,7 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 		require.Zero(t, again.Earlier)
 		require.Empty(t, again.Changes)
 		require.Len(t, again.Admitted(), len(first.Changes))
-		require.NoError(t, again.Apply(c.ctx, c.Disk(0), servertest.Dir))
+		require.NoError(t, server.Apply(c.ctx, again, c.Disk(0), servertest.Dir))
 		require.NoError(t, carryOut(c.ctx, c.Cluster))
 	}
 
@@ -47,7 +48,7 @@ func TestALaterPlanAdmitsTheSameLossUntilTheClusterIsOverIt(t *testing.T) {
 	second := plan()
 	require.Greater(t, second.Whole, first.Whole)
 	require.Greater(t, second.Earlier, first.Whole, "what the first loss left in part is still so at the second's time")
-	require.NoError(t, second.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(t, server.Apply(c.ctx, second, c.Disk(0), servertest.Dir))
 	require.NoError(t, carryOut(c.ctx, c.Cluster))
 	require.Equal(t, second.Earlier, plan().Earlier)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
-func (c *cluster) survey(i int) *rescue.Survey { return must(rescue.Take(c.Disk(i), servertest.Dir)) }
+func (c *cluster) survey(i int) *rescue.Survey { return must(server.Survey(c.Disk(i), servertest.Dir)) }
 
 func (c *cluster) launch(indexes ...int) {
 	for _, i := range indexes {

@@ -3,6 +3,7 @@ package rescue
 import (
 	"fmt"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -26,6 +27,18 @@ func within(set span.Set, bounds span.Span) span.Set {
 // oddAndAlone reports whether the replica is odd, and its range has no other. An interrupted recovery can leave it so.
 func (r *Replica) oddAndAlone() bool {
 	return len(r.Odd) > 0 && r.hasMajority(func(store wire.StoreID) bool { return store == r.Store })
+}
+
+// ChooseOddRows must come before any other choice.
+func (p *Plan) ChooseOddRows(choice api.RecoverRequest_OddRows) error {
+	switch choice {
+	case api.RecoverRequest_DROP:
+		return p.DropOddRows()
+	case api.RecoverRequest_KEEP:
+		p.KeepOddRows()
+	case api.RecoverRequest_REFUSE:
+	}
+	return nil
 }
 
 // KeepOddRows has the ranges serve their odd rows as if those were right.

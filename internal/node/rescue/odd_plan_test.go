@@ -52,7 +52,7 @@ func TestReplicaThatIsOddInAllItsKeysIsRemoved(t *testing.T) {
 	plan, err := NewPlan(surveysOf(odd), []uint32{3, 4, 5})
 	require.NoError(t, err)
 	require.NoError(t, plan.DropOddRows())
-	require.Equal(t, []share.Spent{{Piece: share.Piece{ID: 4, Span: keys.Users}}}, plan.shareOf(1).Spent)
+	require.Equal(t, []share.Spent{{Piece: share.Piece{ID: 4, Span: keys.Users}}}, plan.shareOf(1, plan.common()).Spent)
 }
 
 func TestOddRowsOfTheClustersOwnTablesCannotBeDropped(t *testing.T) {

@@ -42,9 +42,9 @@ func planFromAnOddReplica(t *testing.T) (c *cluster, plan *rescue.Plan, url stri
 	for i := range 3 {
 		c.Stop(i)
 	}
-	plan = c.plan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, 2, 3)
+	plan = c.plan([]*rescue.Survey{must(server.Survey(c.Disk(0), servertest.Dir))}, 2, 3)
 	require.Contains(t, strings.Join(plan.Advice(hlc.Format), "\n"), `is odd: a majority has agreed against its rows among the keys from "k/000`)
-	require.ErrorContains(t, plan.Apply(c.ctx, c.Disk(0), servertest.Dir), "--odd-rows")
+	require.ErrorContains(t, server.Apply(c.ctx, plan, c.Disk(0), servertest.Dir), "--odd-rows")
 	return c, plan, url
 }
 
@@ -53,7 +53,7 @@ func (c *cluster) differences() []waybill.Difference {
 }
 
 func (c *cluster) startNode1With(plan *rescue.Plan) {
-	require.NoError(c.t, plan.Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(c.t, server.Apply(c.ctx, plan, c.Disk(0), servertest.Dir))
 	c.SetAlone(0)
 	c.Launch(0)
 	c.AwaitReady(0)

@@ -56,7 +56,7 @@ func TestWordIsNeededUnlessTheLostNodesLoseTheirLease(t *testing.T) {
 			}
 			plan.TakeLostForOff()
 			require.NoError(t, plan.CheckLostNodesStop())
-			share := plan.shareOf(1)
+			share := plan.shareOf(1, plan.common())
 			require.Equal(t, c.needed != "", share.Cluster != 0, "the new ID")
 			require.Equal(t, c.needed == "", share.Wait > 0, "the wait")
 		})

@@ -3,7 +3,6 @@ package rescue
 import (
 	"bytes"
 	"cmp"
-	"crypto/tls"
 	"maps"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
@@ -31,8 +31,8 @@ type Plan struct {
 	Doubts []Part
 	// Imports have committed after Whole. The cluster checks them by itself, unless it has lost their jobs.
 	Imports []uint64
-	// TLS, if the cluster has it, lets the plan ask the nodes whether they are running.
-	TLS *tls.Config
+	// RPC is how the plan asks the nodes whether they are running.
+	RPC rpc.Options
 	// LostAt has further addresses at which to ask lost nodes, by number.
 	LostAt map[uint32]string
 
@@ -89,19 +89,19 @@ func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 
 // decide works out the changes and what they give up, in place of any that it has worked out before.
 func (p *Plan) decide() error {
-	*p = Plan{TLS: p.TLS, LostAt: p.LostAt, clusters: p.clusters, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best, dropped: p.dropped}
+	*p = Plan{RPC: p.RPC, LostAt: p.LostAt, clusters: p.clusters, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best, dropped: p.dropped}
 	for r := range p.dropped {
 		p.spend(p.rootOf(r)) // It may have no keys left, and so be in no change.
 	}
 	pieces, gaps := p.choose()
-	p.pick(pieces)
+	p.pick(p.unserved(pieces))
 	if err := p.fill(gaps); err != nil {
 		return err
 	}
 	p.findStandbyEnd(pieces)
 	p.findDoubts(pieces)
 	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
-	return cmp.Or(p.checkNotRepeated(), p.checkTablesCurrent())
+	return cmp.Or(p.checkNotRepeated(), p.checkTablesCurrent(), p.checkServedAreSpared())
 }
 
 func refuse(format string, args ...any) error { return api.Errorf(api.Code_REFUSED, format, args...) }
@@ -185,10 +185,17 @@ func (p *Plan) choose() (pieces []Change, gaps span.Set) {
 		p.generation = max(p.generation, d.Generation+wire.Era)
 		for _, free := range p.barred(r, taken).Gaps(d.Span()) {
 			pieces = append(pieces, Change{ID: d.Id, Span: free, Store: r.Store, From: r, cut: !p.isBest(r) || !free.Equal(d.Span())})
-			taken = span.NewSet(append(taken, free)...)
+			taken = with(taken, free)
 		}
 	}
 	return pieces, taken.Gaps(keys.All)
+}
+
+// with adds keys that a set lacks, and may change the set. It sorts nothing, since a cluster has tens of thousands of ranges.
+func with(set span.Set, free span.Span) span.Set {
+	at, _ := slices.BinarySearchFunc(set, free.Start, func(s span.Span, key []byte) int { return bytes.Compare(s.Start, key) })
+	from, to := max(at-1, 0), min(at+1, len(set))
+	return slices.Replace(set, from, to, span.NewSet(append(slices.Clone(set[from:to]), free)...)...)
 }
 
 // barred returns the keys that cannot be given to a replica.

@@ -86,7 +86,7 @@ func (c *cluster) rescue(lost ...uint32) *rescue.Plan {
 	}
 	for i := range c.Endpoints() {
 		if !slices.Contains(lost, uint32(i+1)) {
-			survivors, surveys = append(survivors, i), append(surveys, must(rescue.Take(c.Disk(i), servertest.Dir)))
+			survivors, surveys = append(survivors, i), append(surveys, must(server.Survey(c.Disk(i), servertest.Dir)))
 		}
 	}
 	plan := c.plan(surveys, lost...)
@@ -94,7 +94,7 @@ func (c *cluster) rescue(lost ...uint32) *rescue.Plan {
 		require.NoError(c.t, plan.ChooseWhole())
 	}
 	for _, i := range survivors {
-		require.NoError(c.t, plan.Apply(c.ctx, c.Disk(i), servertest.Dir))
+		require.NoError(c.t, server.Apply(c.ctx, plan, c.Disk(i), servertest.Dir))
 		c.Crash(i)
 	}
 	if len(survivors) == 1 {
@@ -226,7 +226,7 @@ func (c *cluster) loseARange() *rescue.Plan {
 			c.Stop(i)
 		}
 		for i := range c.Endpoints() {
-			surveys = append(surveys, must(rescue.Take(c.Disk(i), servertest.Dir)))
+			surveys = append(surveys, must(server.Survey(c.Disk(i), servertest.Dir)))
 		}
 		for range 200 {
 			rand.Shuffle(len(surveys), func(i, j int) { surveys[i], surveys[j] = surveys[j], surveys[i] })
@@ -247,15 +247,15 @@ func (c *cluster) loseARange() *rescue.Plan {
 
 func TestAStoreThatIsRunningOrHasRunSinceItsSurveyIsLeftAlone(t *testing.T) {
 	c := start(t, 3)
-	_, err := rescue.Take(c.Disk(0), servertest.Dir)
+	_, err := server.Survey(c.Disk(0), servertest.Dir)
 	require.ErrorContains(t, err, "may be running")
-	_, err = rescue.Take(c.Disk(0), "/elsewhere")
+	_, err = server.Survey(c.Disk(0), "/elsewhere")
 	require.ErrorContains(t, err, "not a node's store")
 	c.Stop(0)
-	plan := must(rescue.NewPlan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
+	plan := must(rescue.NewPlan([]*rescue.Survey{must(server.Survey(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
 	c.Restart(0)
 	c.Stop(1)
 	c.put(key(1), "v")
 	c.Stop(0)
-	require.ErrorContains(t, plan.Apply(c.ctx, c.Disk(0), servertest.Dir), "not as its survey has it")
+	require.ErrorContains(t, server.Apply(c.ctx, plan, c.Disk(0), servertest.Dir), "not as its survey has it")
 }

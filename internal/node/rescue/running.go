@@ -27,9 +27,12 @@ const (
 )
 
 // CheckStopped refuses if any node of the cluster may still be running with a store. A lost one that does is not lost,
-// and a surveyed one has left its survey behind, or was surveyed from a copy.
+// and a surveyed one has left its survey behind, or was surveyed from a copy. If the surveys are of running stores, only lost nodes are asked.
 func (p *Plan) CheckStopped(ctx context.Context) error {
 	addresses := p.addresses()
+	if p.running() {
+		addresses = p.lostAddresses()
+	}
 	refusals := make([]error, len(addresses))
 	var group errgroup.Group
 	group.SetLimit(knocksAtOnce)
@@ -64,10 +67,10 @@ func (p *Plan) checkAllAsked() error {
 }
 
 func (p *Plan) checkAddress(ctx context.Context, address string) error {
-	if !knock(ctx, address) {
+	if !p.knock(ctx, address) {
 		return nil
 	}
-	dial := enrol.Dial(func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, rpc.Options{TLS: p.TLS}) })
+	dial := enrol.Dial(func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, p.RPC) })
 	switch seen := dial.Identify(ctx, []string{address})[0]; {
 	case seen.Err != nil:
 		return refuse("something listens at %s, the address of one of the nodes, and does not say what it is (%v): "+
@@ -78,6 +81,8 @@ func (p *Plan) checkAddress(ctx context.Context, address string) error {
 		return refuse("node %d is waiting at %s with another plan: stop all surviving nodes first", wire.NodeOf(seen.Roll.From), address)
 	case slices.Contains(p.lost, wire.NodeOf(seen.Store)):
 		return refuse("node %d is not lost: it is running at %s with its store, and may have writes that the others lack", wire.NodeOf(seen.Store), address)
+	case p.running():
+		return nil // A survivor has taken the address over.
 	default:
 		return refuse("node %d is running at %s: stop all surviving nodes first", wire.NodeOf(seen.Store), address)
 	}
@@ -85,10 +90,14 @@ func (p *Plan) checkAddress(ctx context.Context, address string) error {
 
 // knock reports whether a program is behind an address, even one that is paused or that this one cannot talk to. A node
 // answers a TLS greeting with something, whether or not it has TLS. A proxy with nothing behind it just hangs up.
-func knock(ctx context.Context, address string) bool {
+func (p *Plan) knock(ctx context.Context, address string) bool {
 	dialling, stop := context.WithTimeout(ctx, knockTime)
 	defer stop()
-	conn, err := socket.Dial(dialling, address)
+	dial := p.RPC.Dial
+	if dial == nil {
+		dial = socket.Dial
+	}
+	conn, err := dial(dialling, address)
 	if err != nil {
 		return false
 	}

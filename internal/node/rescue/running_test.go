@@ -14,7 +14,7 @@ import (
 )
 
 func planFromFirst(c *servertest.Cluster) *rescue.Plan {
-	return must(rescue.NewPlan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
+	return must(rescue.NewPlan([]*rescue.Survey{must(server.Survey(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
 }
 
 func TestNodesThatAnswerWithTheirStoresAreNotLost(t *testing.T) {
@@ -22,7 +22,7 @@ func TestNodesThatAnswerWithTheirStoresAreNotLost(t *testing.T) {
 	c.Stop(0)
 	c.put(key(1), "acknowledged")
 	plan := planFromFirst(c.Cluster)
-	require.ErrorContains(t, plan.Apply(c.ctx, c.Disk(0), servertest.Dir), "is not lost")
+	require.ErrorContains(t, server.Apply(c.ctx, plan, c.Disk(0), servertest.Dir), "is not lost")
 	c.Restart(0)
 	c.awaitHealth()
 	require.Equal(t, "acknowledged", string(must(c.db.Get(c.ctx, key(1)))))
@@ -36,7 +36,7 @@ func TestACopyOfARunningNodesStoreIsNotRescued(t *testing.T) {
 	copied, plan := c.CopyDisk(0), planFromFirst(c.Cluster)
 	c.Launch(0)
 	require.Eventually(t, func() bool { return c.KV(0) != nil }, servertest.Patience, poll)
-	require.ErrorContains(t, plan.Apply(c.ctx, copied, servertest.Dir), "node 1 is running")
+	require.ErrorContains(t, server.Apply(c.ctx, plan, copied, servertest.Dir), "node 1 is running")
 }
 
 func TestALostNodeMayWaitWithAnEmptyDisk(t *testing.T) {
@@ -46,7 +46,7 @@ func TestALostNodeMayWaitWithAnEmptyDisk(t *testing.T) {
 	}
 	c.Wipe(1)
 	c.Launch(1)
-	require.NoError(t, planFromFirst(c.Cluster).Apply(c.ctx, c.Disk(0), servertest.Dir))
+	require.NoError(t, server.Apply(c.ctx, planFromFirst(c.Cluster), c.Disk(0), servertest.Dir))
 }
 
 func TestANodeThatCannotBeAskedIsNotLost(t *testing.T) {
@@ -58,13 +58,13 @@ func TestANodeThatCannotBeAskedIsNotLost(t *testing.T) {
 	c.Stop(0)
 	plan := planFromFirst(c)
 	require.ErrorContains(t, plan.CheckStopped(t.Context()), "--certs-dir")
-	plan.TLS = certs.Client()
+	plan.RPC.TLS = certs.Client()
 	require.ErrorContains(t, plan.CheckStopped(t.Context()), "is not lost")
 
 	// A paused process still takes connections.
 	paused := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer paused.Close()
-	survey := must(rescue.Take(c.Disk(0), servertest.Dir))
+	survey := must(server.Survey(c.Disk(0), servertest.Dir))
 	survey.Addresses = map[uint32]string{2: paused.Addr().String()}
 	plan = must(rescue.NewPlan([]*rescue.Survey{survey}, []uint32{2, 3}))
 	require.ErrorContains(t, plan.CheckStopped(t.Context()), "does not say what it is")

@@ -2,13 +2,11 @@ package rescue
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -16,7 +14,6 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/node/rewind"
-	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
 )
@@ -57,6 +54,8 @@ type Survey struct {
 	Order *rewind.Order `json:",omitempty"`
 	// Standby comes from the newest policy that it has heard.
 	Standby share.Standby `json:",omitzero"`
+	// Running is set if the store was.
+	Running *Running `json:",omitempty"`
 
 	parts map[string]Part
 	odd   span.Set
@@ -117,6 +116,8 @@ type Replica struct {
 	Blanks []*wire.Blank `json:",omitempty"`
 	// Odd has the keys in which a majority has agreed against its rows.
 	Odd span.Set `json:",omitempty"`
+	// Serves says that it held the lease, in a running store.
+	Serves bool `json:",omitempty"`
 }
 
 // Range returns the replica's last descriptor.
@@ -129,23 +130,18 @@ func (r *Replica) canRead(at hlc.Timestamp, of span.Span) bool {
 	return r.Oldest <= at && eras.Refusing(command.ReadAt, at, of).Cause == command.Own && eras.Refusing(command.ShowAt, at, of).Cause == command.Own
 }
 
-// Take surveys the store in a stopped node's directory, and changes none of its data.
-func Take(disk vfs.FS, dir string) (_ *Survey, err error) {
-	store, err := server.OpenStopped(disk, dir)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, store.Close()) }()
-	return take(store.Store)
-}
-
-func take(store share.Store) (*Survey, error) {
-	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store, Commits: map[uint64]hlc.Timestamp{}, parts: map[string]Part{}}
-	s.Taken, s.Retired, s.Addresses = hlc.Timestamp(time.Now().UnixNano()), store.Identity.Retired, map[uint32]string{}
+// Take surveys a stopped store, and changes none of its data.
+func Take(store share.Store) (*Survey, error) {
 	known, err := store.LoadMembers()
 	if err != nil {
 		return nil, err
 	}
+	return take(store, known, hlc.Timestamp(time.Now().UnixNano()), nil)
+}
+
+func take(store share.Store, known *wire.Gossip, now hlc.Timestamp, running *Running) (_ *Survey, err error) {
+	s := &Survey{Version: surveyVersion, Cluster: store.Identity.Cluster, Store: store.Identity.Store, Commits: map[uint64]hlc.Timestamp{}, parts: map[string]Part{}}
+	s.Taken, s.Retired, s.Addresses, s.Running = now, store.Identity.Retired, map[uint32]string{}, running
 	s.ClusterVersion, s.Standby = member.ClusterVersion(known.Policy), standbyOfPolicy(known.Policy.GetStandby())
 	s.GivenUp = known.GivenUp
 	if s.OlderUntil, err = olderUntil(store, known.Policy); err != nil {
@@ -175,8 +171,8 @@ func take(store share.Store) (*Survey, error) {
 	if err := store.Engine.Records(command.PartKind, keys.Users, s.notePart); err != nil {
 		return nil, err
 	}
-	var odd replica.OddKeys
-	if err := odd.Load(store.Log); err != nil {
+	odd, err := store.OddKeys()
+	if err != nil {
 		return nil, err
 	}
 	s.odd = odd.All()
@@ -184,8 +180,16 @@ func take(store share.Store) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
+	view, err := store.Engine.Pin()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
 	for _, id := range ids {
-		m, err := replica.Load(store.Engine.Local, id)
+		m, err := replica.Load(view.Local, id)
+		if running != nil && api.HasCode(err, api.Code_DAMAGED) { // It has just been removed.
+			continue
+		}
 		if err == nil {
 			err = s.add(store, m, 0, m.Progress.Floor)
 		}
@@ -210,9 +214,34 @@ func take(store share.Store) (*Survey, error) {
 func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor hlc.Timestamp) error {
 	r := &Replica{Store: s.Store, Parent: parent, Floor: floor, Descriptors: []*wire.Descriptor{m.State.Range}}
 	s.Replicas = append(s.Replicas, r)
-	log := store.Log.Group(store.GroupOf(m))
+	var err error
+	if !s.Running.leavesLog(m) {
+		err = s.replay(store, r, &m)
+	}
+	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
+	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
+	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), share.StandbyOf(m.State.Standby)
+	r.Eras, r.Forfeits, r.Blanks = m.State.Standby, m.State.Forfeits, m.State.Blanks
+	r.Odd = within(s.odd, r.Range().Span())
+	s.Running.note(r, m.State)
+	for _, imp := range m.State.Imports {
+		if imp.Promised() {
+			r.Promised = earliest(r.Promised, imp.Timestamp)
+		}
+		if imp.Undecided() {
+			r.Imports = append(r.Imports, imp.Id)
+		} else if at := m.State.Committed(imp.Id); at != 0 {
+			s.Commits[imp.Id], r.Reached = at, max(r.Reached, at)
+		}
+	}
+	return err
+}
+
+// replay moves a replica through the rest of its log.
+func (s *Survey) replay(store share.Store, r *Replica, m *command.Machine) error {
+	log := store.Log.Group(store.GroupOf(*m))
 	committed := log.State().Commit
-	err := replica.Replay(store.Engine, log, &m, func(c *command.Command) error {
+	return replica.Replay(store.Engine, log, m, func(c *command.Command) error {
 		if m.Progress.Index <= committed {
 			r.Floor = m.Progress.Floor
 		} else if slices.ContainsFunc(c.Writes, isOutcome) {
@@ -233,22 +262,6 @@ func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor 
 		}
 		return s.add(store, command.NewMachine(c.Right, c.Timestamp), r.Range().Id, r.Floor)
 	})
-	r.Term, r.Index, r.Written = m.Progress.Term, m.Progress.Index, m.Progress.Written
-	r.Frozen, r.Oldest, r.Recovered = m.State.FrozenFor != 0, m.State.Oldest, m.State.Recovered()
-	r.Reached, r.Restores, r.Standby = m.Progress.Floor, restoresOf(m.State), share.StandbyOf(m.State.Standby)
-	r.Eras, r.Forfeits, r.Blanks = m.State.Standby, m.State.Forfeits, m.State.Blanks
-	r.Odd = within(s.odd, r.Range().Span())
-	for _, imp := range m.State.Imports {
-		if imp.Promised() {
-			r.Promised = earliest(r.Promised, imp.Timestamp)
-		}
-		if imp.Undecided() {
-			r.Imports = append(r.Imports, imp.Id)
-		} else if at := m.State.Committed(imp.Id); at != 0 {
-			s.Commits[imp.Id], r.Reached = at, max(r.Reached, at)
-		}
-	}
-	return err
 }
 
 func isOutcome(w *command.Version) bool { return !w.Deleted && keys.Txns.Contains(w.Key) }

@@ -22,9 +22,9 @@ func TestOlderProgramDoesNotStartOnARecoveredStore(t *testing.T) {
 	for i := range 3 {
 		c.Stop(i)
 	}
-	plan := must(rescue.NewPlan([]*rescue.Survey{must(rescue.Take(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
+	plan := must(rescue.NewPlan([]*rescue.Survey{must(server.Survey(c.Disk(0), servertest.Dir))}, []uint32{2, 3}))
 	require.True(t, plan.Upgrades())
-	require.NoError(t, plan.Apply(t.Context(), c.Disk(0), servertest.Dir))
+	require.NoError(t, server.Apply(t.Context(), plan, c.Disk(0), servertest.Dir))
 	_, err := server.Start(c.Config(0))
 	require.ErrorContains(t, err, "run a newer release")
 

@@ -36,6 +36,7 @@ func (p *Plan) leavesEmpty() bool {
 // order returns what is left for the survivors to do once they run.
 func (p *Plan) order() (order rewind.Order) {
 	order.Doubt = p.Whole
+	order.Until = p.attemptsEnded()
 	if p.reverts {
 		order.To = p.Whole
 	}

@@ -27,7 +27,7 @@ func (c *cluster) planFor(lost ...uint32) *rescue.Plan {
 		c.Crash(i)
 	}
 	for i := range len(c.Endpoints()) - len(lost) {
-		surveys = append(surveys, must(rescue.Take(c.Disk(i), servertest.Dir)))
+		surveys = append(surveys, must(server.Survey(c.Disk(i), servertest.Dir)))
 	}
 	return must(rescue.NewPlan(surveys, lost))
 }
@@ -42,7 +42,7 @@ func (c *cluster) applyWhole(plan rescue.Plan, to waybill.Timestamp) {
 // apply carries a plan out on stopped nodes, and then cuts their power.
 func (c *cluster) apply(plan *rescue.Plan, indexes ...int) {
 	for _, i := range indexes {
-		require.NoError(c.t, plan.Apply(c.ctx, c.Disk(i), servertest.Dir))
+		require.NoError(c.t, server.Apply(c.ctx, plan, c.Disk(i), servertest.Dir))
 		c.Crash(i)
 	}
 }

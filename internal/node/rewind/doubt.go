@@ -20,7 +20,7 @@ func (r *reverter) doubtKept(ctx context.Context) error {
 		return nil
 	}
 	for row, err := range r.DB.Scan(ctx, keys.Txns, kv.ScanOptions{}) {
-		if err == nil && row.Timestamp > r.record.Doubt {
+		if err == nil && row.Timestamp > r.record.Doubt && r.record.mayDoubt(row.Timestamp) {
 			err = r.doubt(ctx, row)
 		}
 		if err != nil {
@@ -52,7 +52,7 @@ func (r *reverter) doubtLost(ctx context.Context) error {
 		err := r.DB.Router().Each(ctx, next.span, rangesAtOnce, func(span.Span) *wire.Request {
 			return &wire.Request{OwnIds: &wire.OwnIDs{ReceiptsAfter: next.after}}
 		}, func(covered span.Span, page *wire.Response) error {
-			if page.Timestamp != 0 {
+			if page.Timestamp != 0 && r.record.mayDoubt(page.Timestamp) {
 				left = append(left, search{covered, page.Timestamp})
 			}
 			return r.doubtUnmatched(ctx, page.Rows)

@@ -25,8 +25,10 @@ func (r *reverter) forfeit(ctx context.Context) (err error) {
 		return nil
 	}
 	router := r.DB.Router()
-	if period.Until, err = router.Now(ctx); err != nil {
-		return err
+	if period.Until = r.record.Until; period.Until == 0 {
+		if period.Until, err = router.Now(ctx); err != nil {
+			return err
+		}
 	}
 	return router.Each(ctx, keys.BackedUp, rangesAtOnce, func(span.Span) *wire.Request {
 		return &wire.Request{OwnIds: &wire.OwnIDs{Forfeit: period}}

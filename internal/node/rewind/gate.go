@@ -1,11 +1,13 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +24,9 @@ import (
 
 var (
 	recordKey = keys.System("rewind", []byte("last"))
-	tries     = retry.Policy{First: 50 * time.Millisecond, Max: time.Second}
+	// runningKey has the record of the last recovery during which the survivors ran. That ends no index by itself, so it is kept apart.
+	runningKey = keys.System("rewind", []byte("running"))
+	tries      = retry.Policy{First: 50 * time.Millisecond, Max: time.Second}
 
 	errNotOwner = errors.New("another node is reverting")
 	// errNoRoom replaces the usual advice, since no node can be added meanwhile.
@@ -36,12 +40,27 @@ type record struct {
 	Lost  hlc.Timestamp `json:",string"`
 	Owner wire.StoreID
 	Done  bool
+	// These are set only if the survivors ran.
+	Until  hlc.Timestamp `json:",string,omitempty"`
+	Serial uint32        `json:",omitempty"`
 
 	written hlc.Timestamp
 }
 
-func readRecord(tx *kv.Tx) (r record, _ error) {
-	row, err := tx.Get(recordKey)
+func keyOf(running bool) []byte {
+	if running {
+		return runningKey
+	}
+	return recordKey
+}
+
+func (r record) key() []byte { return keyOf(r.Until != 0) }
+
+// mayDoubt reports whether a commit is early enough to be in doubt.
+func (r record) mayDoubt(committed hlc.Timestamp) bool { return r.Until == 0 || committed <= r.Until }
+
+func readRecord(tx *kv.Tx, key []byte) (r record, _ error) {
+	row, err := tx.Get(key)
 	if api.HasCode(err, api.Code_NOT_FOUND) {
 		return r, nil
 	} else if err != nil {
@@ -54,34 +73,57 @@ func readRecord(tx *kv.Tx) (r record, _ error) {
 
 func (r record) write(tx *kv.Tx) error {
 	value, _ := json.Marshal(r) // It always has a JSON form.
-	return tx.Put(recordKey, value)
+	return tx.Put(r.key(), value)
 }
 
 // Gate keeps clients, new nodes and the collection of history away from a node until its store's order is done.
+// For an order of running survivors it stays open.
 type Gate struct {
 	file    File
-	order   Order
+	order   atomic.Pointer[Order]
 	refusal atomic.Pointer[api.Error]
+
+	// mu guards the file, and replaced.
+	mu sync.Mutex
+	// replaced ends when Begin replaces the order.
+	replaced context.Context
+	replace  context.CancelFunc
 }
 
 // NewGate returns a gate that is closed if the file has an order that is not done.
 func NewGate(file File) (*Gate, error) {
 	g := &Gate{file: file}
+	g.replaced, g.replace = context.WithCancel(context.Background())
 	order, err := file.Load()
-	if order == nil {
-		return g, err
-	}
-	if g.order = *order; order.Done == 0 {
-		g.closeFor("it has yet to reach the cluster's own tables")
+	if g.order.Store(cmp.Or(order, &Order{})); order != nil && order.Done == 0 {
+		g.closeFor(*order, "it has yet to reach the cluster's own tables")
 	}
 	return g, err
 }
 
-// Order returns the store's last one, as it was at the start, or the zero value.
-func (g *Gate) Order() Order { return g.order }
+// Order returns the store's last one, or the zero value.
+func (g *Gate) Order() Order { return *g.order.Load() }
 
-func (g *Gate) closeFor(reason string) {
-	g.refusal.Store(api.Errorf(api.Code_UNAVAILABLE, "the node serves nothing until its recovery is finished: %s", reason))
+// Begin durably replaces the order by one of running survivors, unless it has that already. The gate must be open.
+func (g *Gate) Begin(order Order) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.Order().Plan == order.Plan {
+		return nil
+	}
+	if err := g.file.Save(order); err != nil {
+		return err
+	}
+	g.order.Store(&order)
+	g.replace()
+	g.replaced, g.replace = context.WithCancel(context.Background())
+	return nil
+}
+
+func (g *Gate) closeFor(order Order, reason string) {
+	if !order.Running() {
+		g.refusal.Store(api.Errorf(api.Code_UNAVAILABLE, "the node serves nothing until its recovery is finished: %s", reason))
+	}
 }
 
 // Check returns nil if the gate is open, as it then stays.
@@ -92,10 +134,20 @@ func (g *Gate) Check() error {
 	return nil
 }
 
-// Await returns nil once the gate is open.
+// Unfinished returns an order of running survivors that is not done, or nil.
+func (g *Gate) Unfinished() *Order {
+	if order := g.order.Load(); order.Running() && order.Done == 0 {
+		return order
+	}
+	return nil
+}
+
+func (g *Gate) done() bool { return g.Check() == nil && g.Unfinished() == nil }
+
+// Await returns nil once the store's order, if it has one, is done.
 func (g *Gate) Await(ctx context.Context) error {
 	for range tries.Attempts(ctx) {
-		if g.Check() == nil {
+		if g.done() {
 			return nil
 		}
 	}
@@ -111,13 +163,25 @@ type Node struct {
 	Logger  *slog.Logger
 }
 
-// Run returns once the gate is open, or ctx has ended.
+// Run carries out each order that the store has or gets, until ctx ends.
 func (g *Gate) Run(ctx context.Context, n Node) {
-	if g.Check() == nil {
-		return
+	for ctx.Err() == nil {
+		current, cancel := context.WithCancel(ctx)
+		g.mu.Lock()
+		order, done, stop := g.Order(), g.done(), context.AfterFunc(g.replaced, cancel)
+		g.mu.Unlock()
+		if !done {
+			g.carryOut(current, n, order)
+		}
+		<-current.Done()
+		stop()
+		cancel()
 	}
+}
+
+func (g *Gate) carryOut(ctx context.Context, n Node, order Order) {
 	for range tries.Attempts(ctx) {
-		err := g.finish(ctx, n)
+		err := g.finish(ctx, n, order)
 		if err == nil {
 			g.refusal.Store(nil)
 			return
@@ -126,14 +190,14 @@ func (g *Gate) Run(ctx context.Context, n Node) {
 			err = errNoRoom
 		}
 		if !errors.Is(err, errNotOwner) && ctx.Err() == nil {
-			g.closeFor(err.Error())
+			g.closeFor(order, err.Error())
 			n.Logger.Warn("cannot finish the recovery yet", "error", err)
 		}
 	}
 }
 
-func (g *Gate) finish(ctx context.Context, n Node) error {
-	r, err := g.agree(ctx, n)
+func (g *Gate) finish(ctx context.Context, n Node, order Order) error {
+	r, err := agree(ctx, n, order)
 	if err != nil {
 		return err
 	}
@@ -142,7 +206,7 @@ func (g *Gate) finish(ctx context.Context, n Node) error {
 		if r.To == 0 {
 			work = "marking the outcomes whose writes may be lost"
 		}
-		g.closeFor(fmt.Sprintf("node %d is %s", wire.NodeOf(r.Owner), work))
+		g.closeFor(order, fmt.Sprintf("node %d is %s", wire.NodeOf(r.Owner), work))
 		if r.Owner != n.Members.Self() {
 			return errNotOwner
 		}
@@ -150,30 +214,47 @@ func (g *Gate) finish(ctx context.Context, n Node) error {
 			return err
 		}
 	}
-	if r.To != g.order.To {
+	if r.To != order.To {
 		n.Logger.Error("'recover apply' was given another choice here than at the node that started first, whose choice holds",
 			"first", wire.NodeOf(r.Owner), "reverted", r.To != 0)
 	}
 	// The record may be lost in its turn, and a node that has served must never revert again.
-	done := g.order
-	done.To, done.Doubt, done.Lost, done.Done = r.To, r.Doubt, r.Lost, r.written
-	return g.file.Save(done)
+	order.To, order.Doubt, order.Lost, order.Done = r.To, r.Doubt, r.Lost, r.written
+	return g.end(order)
+}
+
+func (g *Gate) end(done Order) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.Order().Plan != done.Plan {
+		return nil
+	}
+	err := g.file.Save(done)
+	if err == nil {
+		g.order.Store(&done)
+	}
+	return err
 }
 
 // agree returns this recovery's record. The first node to come makes it, so that none serves what another will revert.
 // Any node takes over from an owner that has died.
-func (g *Gate) agree(ctx context.Context, n Node) (r record, err error) {
+func agree(ctx context.Context, n Node, order Order) (r record, err error) {
 	for changed := true; changed && err == nil; {
 		_, err = n.DB.Update(ctx, func(tx *kv.Tx) (err error) {
-			r, err = readRecord(tx)
-			earlier := r.written <= g.order.Stopped
+			r, err = readRecord(tx, keyOf(order.Running()))
+			earlier := r.written <= order.Stopped
+			if order.Running() { // An earlier recovery may have ended since the surveys.
+				earlier = r.Serial < order.Serial
+			}
 			changed = earlier || !r.Done && !n.Members.Live(r.Owner)
 			if err != nil || !changed {
 				return err
 			}
 			if earlier {
-				r = record{To: g.order.To, Doubt: g.order.Doubt, Lost: g.order.Lost}
-				r.Done = r == record{}
+				r = record{To: order.To, Doubt: order.Doubt, Lost: order.Lost}
+				if r.Done = r == (record{}); order.Running() {
+					r.Until, r.Serial = order.Until, order.Serial
+				}
 			}
 			r.Owner = n.Members.Self()
 			return r.write(tx)

@@ -2,7 +2,8 @@
 //
 // A recovery can leave transactions in part. The operator either accepts that, or has all users' keys reverted to a time
 // at which every transaction was whole. No stopped store can do the latter alone, since its replicas may lag. So each
-// keeps an [Order], and its node's [Gate] refuses clients until the cluster has carried that out.
+// keeps an [Order], and its node's [Gate] refuses clients until the cluster has carried that out. After a recovery
+// while the nodes run, there is no revert, and clients go on meanwhile.
 package rewind
 
 import (
@@ -35,11 +36,16 @@ type Order struct {
 	Doubt hlc.Timestamp `json:",string"`
 	// Lost, unless zero, is the time after which a commit under an own ID may lack its outcome.
 	Lost hlc.Timestamp `json:",string"`
+	// Until, unless zero, says that the survivors were running. No later commit is in doubt.
+	Until hlc.Timestamp `json:",string,omitempty"`
 	// Stopped is at or above the last write that any survivor had of the cluster's own tables.
 	Stopped hlc.Timestamp `json:",string"`
 	// Done is when the cluster had carried the order out, or zero until this store's node knows that.
 	Done hlc.Timestamp `json:",string"`
 }
+
+// Running reports whether the survivors served throughout.
+func (o Order) Running() bool { return o.Until != 0 }
 
 // File is where a store keeps its last order.
 type File struct {

@@ -177,7 +177,7 @@ func (r *reverter) flush(ctx context.Context) error {
 // have written since its successor finished.
 func (r *reverter) commit(ctx context.Context, write func(*kv.Tx) error) (hlc.Timestamp, error) {
 	return r.DB.Update(ctx, func(tx *kv.Tx) error {
-		current, err := readRecord(tx)
+		current, err := readRecord(tx, r.record.key())
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ var operatorServices = []string{
 func (inc *incarnation) facts() serving.Facts {
 	leased, run := inc.members.Standing()
 	return serving.Facts{
-		Recovering: inc.recovery.Check(), NoLease: !leased, NoRun: run.ID == 0,
+		Recovering: inc.recovery.Check(), Surviving: inc.survivor.UnderWay(), NoLease: !leased, NoRun: run.ID == 0,
 		Revocable: inc.cfg.Certs != nil, Uninformed: !inc.informed(),
 	}
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/admin"
 	"github.com/tallowmere/waybill/internal/node/kvservice"
 	"github.com/tallowmere/waybill/internal/node/monitor"
+	"github.com/tallowmere/waybill/internal/node/rescue/live"
 	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/node/serving"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
@@ -68,6 +69,7 @@ type incarnation struct {
 	monitor   *monitor.Service
 	events    *eventlog.Log
 	recovery  *rewind.Gate
+	survivor  *live.Survivor
 	writes    *fence.Gate
 
 	// stale is closed, by markStale, when the store must never run again.
@@ -126,7 +128,10 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	if inc.storage, err = n.openStorage(identity, inc.log); err != nil {
 		return nil, err
 	}
-	if err := inc.recallMembers(n); err != nil {
+	if err = inc.recallMembers(n); err == nil {
+		err = inc.openSurvivor(n)
+	}
+	if err != nil {
 		return nil, errors.Join(err, inc.close())
 	}
 	inc.heedRevocations()
@@ -140,6 +145,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 		inc.members.BeginFirstRun()
 	}
 	inc.startServices(n)
+	inc.serveRecoveries()
 	gossip := member.NewGossip(member.Config{
 		Table: inc.members, Seeds: func(ctx context.Context) []string { return inc.listed(ctx).Addresses }, Dial: n.cfg.dial, FS: n.cfg.FS, Path: n.dir.Store().Members, Logger: inc.log,
 		Exchanged: inc.noteInformed, TablesNow: func(ctx context.Context) (hlc.Timestamp, error) { return systable.Now(ctx, inc.db) },
@@ -197,10 +203,15 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 		DiskFull:  inc.refusesWrites,
 		TakeRoom:  inc.takeRoom,
 		Writable:  inc.writes.Writable,
-		LostUntil: inc.members.LostUntil, Past: past{inc.members}, Directory: router.Cached, Generation: router.CachedGeneration,
+		LostUntil: inc.members.LostUntil, Past: past{inc.members}, Recovery: inc.survivor, Directory: router.Cached, Generation: router.CachedGeneration,
 		Zones: inc.members.Zone, Has: inc.members.Has, Neighbours: sealNeighbours{inc}, History: func() time.Duration { return settings().History },
 		PageBytes: inc.cfg.Limits.PageBytes, PageScanned: inc.cfg.Limits.PageScanned, OutcomeTime: inc.cfg.Limits.OutcomeTime,
 	})
+	if err == nil {
+		if err = inc.survivor.Attach(n.ctx, inc.store); err != nil {
+			inc.store.Close()
+		}
+	}
 	if err != nil {
 		router.Close()
 		return err

@@ -142,7 +142,7 @@ func (n *Node) startStore(identity *wire.Identity, err error) error {
 	case n.cfg.Cluster != 0 && identity.Cluster != n.cfg.Cluster && !pending.Concerns(n.cfg.Cluster):
 		err = api.Errorf(api.Code_REFUSED, "the store in %s belongs to cluster %s, not %s: check --store and --cluster",
 			n.cfg.Dir, clusterid.Name(identity.Cluster), clusterid.Name(n.cfg.Cluster))
-	case pending != nil:
+	case pending != nil && !pending.Order.Running():
 		err = n.beginMuster(identity, pending)
 	case identity.Displaced:
 		err = n.cfg.displaced(identity, "another has taken over")

@@ -46,6 +46,7 @@ func (inc *incarnation) describe(node *api.Node) {
 	if err := inc.may(serving.TakeClients); err != nil {
 		node.NotServing = api.AsError(err).Message
 	}
+	node.Recovering = inc.survivor.Unfinished() != nil
 	node.Voucher = wire.NodeOf(inc.liveness.Voucher())
 	node.DiskSaturated = inc.faults.saturated.Load()
 	awaited := inc.inquiry.awaited()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/node/rescue"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/ranges/store"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
@@ -44,6 +46,25 @@ func OpenStopped(disk vfs.FS, dir string) (_ *Stopped, err error) {
 		return nil, errors.Join(err, n.dir.Close())
 	}
 	return stopped, nil
+}
+
+// Survey surveys the store in a stopped node's directory, and changes none of its data.
+func Survey(disk vfs.FS, dir string) (_ *rescue.Survey, err error) {
+	stopped, err := OpenStopped(disk, dir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, stopped.Close()) }()
+	return rescue.Take(stopped.Store)
+}
+
+// Apply leaves its share of a plan with the store in a stopped node's directory.
+func Apply(ctx context.Context, plan *rescue.Plan, disk vfs.FS, dir string) error {
+	stopped, err := OpenStopped(disk, dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(plan.Apply(ctx, stopped.Store), stopped.Close())
 }
 
 func exists(disk vfs.FS, path string) bool {

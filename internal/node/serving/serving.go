@@ -35,6 +35,8 @@ type Facts struct {
 	NoStore error
 	// Recovering says why the operator's choice has not been carried out yet (R20).
 	Recovering error
+	// Surviving says that a recovery is under way while the node runs (R24).
+	Surviving error
 	// Unlisted says that the node's join list names no other node, though it has a peer or is to get one (U7).
 	Unlisted error
 	// NoLease is set if the node has not lately had news of half of the members (M1).
@@ -76,7 +78,7 @@ func (f Facts) May(duty Duty) error {
 	case KeepClients:
 		return cmp.Or(f.NoStore, lease, when(f.Stranded, ErrStranded))
 	case AdmitNodes:
-		return cmp.Or(f.NoStore, f.Recovering, trust, lease, f.Unlisted)
+		return cmp.Or(f.NoStore, f.Recovering, f.Surviving, trust, lease, f.Unlisted)
 	case OpenStreams, Collect:
 		return cmp.Or(f.NoStore, f.Recovering)
 	}

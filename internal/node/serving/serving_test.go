@@ -19,6 +19,7 @@ func TestWhatANodeMayDo(t *testing.T) {
 		"waits for survivors":      {Facts{NoStore: muster}, []error{nil, muster, nil, muster, muster, muster, muster, muster}},
 		"the same, with TLS":       {Facts{NoStore: muster, Revocable: true}, []error{nil, muster, trust, muster, muster, muster, muster, muster}},
 		"reverts":                  {Facts{Recovering: revert}, []error{nil, nil, nil, revert, revert, nil, revert, revert}},
+		"recovers while it runs":   {Facts{Surviving: revert}, []error{nil, nil, nil, nil, nil, nil, revert, nil}},
 		"has no join list":         {Facts{Unlisted: unlisted}, []error{unlisted, nil, nil, nil, nil, nil, unlisted, nil}},
 		"waits for the tables":     {Facts{NoRun: true, Revocable: true}, []error{nil, run, nil, nil, run, nil, nil, nil}},
 		"in a minority":            {Facts{NoLease: true, NoRun: true}, []error{nil, lease, nil, nil, lease, lease, lease, nil}},

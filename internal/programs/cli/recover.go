@@ -15,13 +15,11 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/clusterid"
-	"github.com/tallowmere/waybill/internal/base/hlc"
-	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/network/auth"
 	"github.com/tallowmere/waybill/internal/node/rescue"
+	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 func recoverCommands(a *app) []*cobra.Command {
@@ -31,11 +29,36 @@ func recoverCommands(a *app) []*cobra.Command {
 		Long: `Go on from the surviving replicas of ranges that have lost their majority for good.
 
 This is a last resort: a write that only the lost nodes had is gone, even if it was acknowledged.
-If a lost node's disk can be started again, do that instead. Otherwise stop every surviving node,
-survey each, apply all the surveys to each, and start them again.`,
+If a lost node's disk can be started again, do that instead. Otherwise use 'run', during which all other
+ranges serve. If half of the nodes are lost, or to revert all keys to a time at which every transaction
+is whole, stop every surviving node, 'survey' each, 'apply' all the surveys to each, and start them again.`,
 	}
-	group.AddCommand(surveyCommand(a), recoverApplyCommand(a))
+	group.AddCommand(recoverRunCommand(a), surveyCommand(a), recoverApplyCommand(a))
 	return []*cobra.Command{group}
+}
+
+// recoverFlags are those of both ways to recover.
+type recoverFlags struct {
+	lost             []uint
+	partial, repeats bool
+	odd              string
+}
+
+func addRecoverFlags(cmd *cobra.Command) *recoverFlags {
+	f := &recoverFlags{}
+	cmd.Flags().UintSliceVar(&f.lost, "lost", nil, "the numbers `N,...` of the nodes whose data is gone for good")
+	cmd.Flags().BoolVar(&f.partial, "keep-partial", false, "keep every write that has survived, though transactions may show in part")
+	cmd.Flags().BoolVar(&f.repeats, "allow-repeats", false, "go on though repeats under callers' own IDs could apply twice")
+	cmd.Flags().StringVar(&f.odd, "odd-rows", "", "`drop` or keep the rows of a survivor that a comparison has found to differ from a majority's")
+	return f
+}
+
+func (f *recoverFlags) oddRows() (waybill.OddRows, error) {
+	choice, known := map[string]waybill.OddRows{"": waybill.RefuseOddRows, "drop": waybill.DropOddRows, "keep": waybill.KeepOddRows}[f.odd]
+	if !known {
+		return choice, usagef("--odd-rows takes drop or keep, not %q", f.odd)
+	}
+	return choice, nil
 }
 
 func surveyCommand(a *app) *cobra.Command {
@@ -48,7 +71,7 @@ func surveyCommand(a *app) *cobra.Command {
 	store := cmd.Flags().String("store", "", "the node's directory `D`")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
 	cmd.RunE = func(*cobra.Command, []string) error {
-		survey, err := rescue.Take(vfs.Default, *store)
+		survey, err := server.Survey(vfs.Default, *store)
 		if err != nil {
 			return err
 		}
@@ -76,32 +99,33 @@ Otherwise --yes needs --lost-are-off, and the survivors become a new cluster, wi
 		Args:    cobra.MinimumNArgs(1),
 	}
 	store := cmd.Flags().String("store", "", "the node's directory `D`")
-	lost := cmd.Flags().UintSlice("lost", nil, "the numbers `N,...` of the nodes whose data is gone for good")
+	flags := addRecoverFlags(cmd)
 	lostAt := cmd.Flags().StringToString("lost-at", nil, "where lost nodes last listened, as `N=HOST:PORT,...`, if no survivor knows")
 	yes := cmd.Flags().Bool("yes", false, "leave the plan in the store, and do not only preview")
 	whole := cmd.Flags().Bool("whole", false, "revert to a time at which every transaction is whole, before anything is served")
-	partial := cmd.Flags().Bool("keep-partial", false, "keep every write that has survived, though transactions may show in part")
-	repeats := cmd.Flags().Bool("allow-repeats", false, "go on though repeats under callers' own IDs could apply twice")
 	lostOff := cmd.Flags().Bool("lost-are-off", false, "give your word that the lost nodes are off, which is needed unless most members survive")
-	oddRows := cmd.Flags().String("odd-rows", "", "`drop` or keep the rows of a survivor that a comparison has found to differ from a majority's")
 	cmd.MarkFlagsMutuallyExclusive("whole", "keep-partial")
 	cobra.CheckErr(cmd.MarkFlagRequired("store"))
 	cmd.RunE = a.local(func(ctx context.Context, files []string) error {
-		if *yes && !*whole && !*partial {
+		if *yes && !*whole && !flags.partial {
 			return usagef("--yes needs a choice: --whole gives up all writes after a time at which every transaction is whole, " +
 				"and --keep-partial keeps all that have survived, though transactions may show in part")
 		}
-		plan, err := readPlan(files, *lost, *lostAt)
-		if err == nil {
-			err = chooseOddRows(plan, *oddRows)
+		oddRows, err := flags.oddRows()
+		if err != nil {
+			return err
 		}
-		if err == nil && (*whole || *partial) && !*repeats {
+		plan, err := readPlan(files, flags.lost, *lostAt)
+		if err == nil {
+			err = plan.ChooseOddRows(oddRows)
+		}
+		if err == nil && (*whole || flags.partial) && !flags.repeats {
 			err = plan.CheckOlderCommits()
 		}
 		if err == nil && *whole {
 			err = plan.ChooseWhole()
-		} else if err == nil && *partial {
-			err = plan.ChoosePartial(*repeats)
+		} else if err == nil && flags.partial {
+			err = plan.ChoosePartial(flags.repeats)
 		}
 		if err != nil {
 			return err
@@ -115,10 +139,10 @@ Otherwise --yes needs --lost-are-off, and the survivors become a new cluster, wi
 			if err != nil {
 				return err
 			}
-			plan.TLS = certs.Client()
+			plan.RPC.TLS = certs.Client()
 		}
 		if *yes && unproven == nil {
-			err = plan.Apply(ctx, vfs.Default, *store)
+			err = server.Apply(ctx, plan, vfs.Default, *store)
 		} else if err = plan.CheckStopped(ctx); *yes {
 			err = cmp.Or(err, unproven)
 		}
@@ -132,22 +156,12 @@ Otherwise --yes needs --lost-are-off, and the survivors become a new cluster, wi
 		} else if unproven != nil {
 			defer a.logf("%s", api.AsError(unproven).Message)
 		}
-		return a.printPlan(plan)
+		if plan.Upgrades() {
+			defer a.logf("this also ends the upgrade: start every node with this program, since an older one is refused")
+		}
+		return a.printRecovery(plan.Report())
 	})
 	return cmd
-}
-
-func chooseOddRows(plan *rescue.Plan, choice string) error {
-	switch choice {
-	case "":
-	case "keep":
-		plan.KeepOddRows()
-	case "drop":
-		return plan.DropOddRows()
-	default:
-		return usagef("--odd-rows takes drop or keep, not %q", choice)
-	}
-	return nil
 }
 
 func readPlan(files []string, lost []uint, lostAt map[string]string) (*rescue.Plan, error) {
@@ -181,43 +195,37 @@ func readPlan(files []string, lost []uint, lostAt map[string]string) (*rescue.Pl
 	return plan, nil
 }
 
-func (a *app) printPlan(plan *rescue.Plan) error {
+func (a *app) printRecovery(recovery *waybill.Recovery) error {
 	t := a.table("RANGE", "FROM", "TO", "NODE", "KEEPS")
-	for _, c := range plan.Admitted() {
-		object, from, to := apijson.Object{}.With("id", c.ID), "(system)", ""
-		if keys.Users.Covers(c.Span) {
-			start, end := keys.Bare(c.Span.Start), keys.Bare(c.Span.End)
-			object, from, to = append(object, apijson.Span(start, end)...), strconv.Quote(string(start)), strconv.Quote(string(end))
+	for _, r := range recovery.Ranges {
+		object, from, to := apijson.Object{}.With("id", r.Id), "(system)", ""
+		if !r.System {
+			object, from, to = append(object, apijson.Span(r.From, r.To)...), strconv.Quote(string(r.From)), strconv.Quote(string(r.To))
 		}
-		object = object.With("node", wire.NodeOf(c.Store)).With("empty", c.From == nil)
-		keeps := either(plan.Following(), "nothing: the standby loads these keys again", "nothing: restore these keys from a backup")
-		if c.From != nil {
+		object = object.With("node", r.Node).With("empty", r.Empty)
+		keeps := either(recovery.Standby, "nothing: the standby loads these keys again", "nothing: restore these keys from a backup")
+		if !r.Empty {
 			imports := []waybill.JobID{}
-			for _, id := range c.From.Imports {
+			for _, id := range r.UndecidedImports {
 				imports = append(imports, waybill.JobID(id))
 			}
-			object = object.Time("last_write", c.From.Written).With("undecided_imports", imports)
-			keeps = "writes up to " + showTime(waybill.Timestamp(c.From.Written)) + either(len(imports) > 0, fmt.Sprint(", and the undecided imports ", imports), "")
+			object = object.Time("last_write", r.LastWrite).With("undecided_imports", imports)
+			keeps = "writes up to " + showTime(waybill.Timestamp(r.LastWrite)) + either(len(imports) > 0, fmt.Sprint(", and the undecided imports ", imports), "")
 		}
-		if err := t.row(object, c.ID, from, to, wire.NodeOf(c.Store), keeps); err != nil {
+		if err := t.row(object, r.Id, from, to, r.Node, keeps); err != nil {
 			return err
 		}
 	}
 	if err := t.flush(); err != nil {
 		return err
 	}
-	for _, part := range plan.Doubts {
-		for _, key := range part.Writes {
-			a.logf("the key %q, of another range, may lose its last write: one of these ranges decided that", keys.Bare(key))
-		}
+	for _, key := range recovery.DoubtedKeys {
+		a.logf("the key %q, of another range, may lose its last write: one of these ranges decided that", key)
 	}
-	if len(plan.Imports) > 0 {
-		a.logf("the imports %v may show in part: once the nodes have started, check with 'waybill job show' that each has succeeded", plan.Imports)
+	if len(recovery.DoubtedImports) > 0 {
+		a.logf("the imports %v may show in part: once these ranges serve, check with 'waybill job show' that each has succeeded", recovery.DoubtedImports)
 	}
-	if plan.Upgrades() {
-		a.logf("this also ends the upgrade: start every node with this program, since an older one is refused")
-	}
-	for _, line := range plan.Advice(func(at hlc.Timestamp) string { return showTime(waybill.Timestamp(at)) }) {
+	for _, line := range recovery.Advice {
 		a.logf("%s", line)
 	}
 	return nil

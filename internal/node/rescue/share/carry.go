@@ -2,6 +2,7 @@ package share
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,7 +32,7 @@ const skipped = 1 << 16
 // skippedNodes is the same for nodes' numbers. There are few of those, so none is passed over from lastSkippedNode on.
 const skippedNodes, lastSkippedNode = 100, 60_000
 
-// Store is one that is open, and does not run.
+// Store is one that is open. It does not run, or withholds the replicas that are to change.
 type Store struct {
 	datadir.Paths
 	Disk     vfs.FS
@@ -40,6 +41,17 @@ type Store struct {
 	Log      *raftlog.Log
 	// Amend durably replaces the identity.
 	Amend func(*wire.Identity) error
+	// Odd is set if the store runs.
+	Odd *replica.OddKeys
+}
+
+// OddKeys returns those in which a majority has agreed against the store's rows.
+func (s Store) OddKeys() (*replica.OddKeys, error) {
+	if s.Odd != nil {
+		return s.Odd, nil
+	}
+	odd := &replica.OddKeys{}
+	return odd, odd.Load(s.Log)
 }
 
 // LoadMembers returns the member table or, if its file is lost, the log's roster.
@@ -63,10 +75,9 @@ type work struct {
 // The loss is dated for good, and a machine that has just started may have any time. So clocks must be the lowest of the survivors' (R21).
 func (s *Share) CarryOut(ctx context.Context, store Store, clocks hlc.Timestamp) error {
 	w := work{Share: s, store: store, now: hlc.Add(max(s.Applied, clocks), hlc.MaxOffset)}
-	steps := []func() error{
-		func() error { return statefile.Write(store.Disk, store.Loss, fileVersion, s.Loss) },
-		func() error { return rewind.Beside(store.Disk, store.Loss).Save(s.Order) },
-		w.rename, w.shutOutLost,
+	steps := []func() error{func() error { return statefile.Write(store.Disk, store.Loss, fileVersion, s.Loss) }}
+	if !s.Order.Running() { // A running node has seen to these itself.
+		steps = append(steps, func() error { return rewind.Beside(store.Disk, store.Loss).Save(s.Order) }, w.rename, w.shutOutLost)
 	}
 	for _, id := range s.Replay {
 		steps = append(steps, func() error { return w.replay(ctx, id) })
@@ -74,13 +85,13 @@ func (s *Share) CarryOut(ctx context.Context, store Store, clocks hlc.Timestamp)
 	for _, spent := range s.Spent {
 		steps = append(steps, func() error { return w.settle(spent) })
 	}
-	steps = append(steps, w.createEmpty, store.Engine.Flush, func() error { return w.endFindings(ctx) }, func() error { return store.Disk.Remove(store.Share) })
+	steps = append(steps, w.createEmpty, store.Engine.Flush, func() error { return w.endFindings(ctx) })
 	for _, step := range steps {
 		if err := errors.Join(step(), ctx.Err()); err != nil {
 			return err
 		}
 	}
-	return statefile.SyncDir(store.Disk, store.Root)
+	return Remove(store.Disk, store.Paths)
 }
 
 // rename comes after the order is saved, which links the new ID to the old one for a plan that has to complete this one.
@@ -104,12 +115,11 @@ func (w work) shutOutLost() error {
 	putBack := member.LastPutBack(known.Members)
 	for _, lost := range w.Lost {
 		node := wire.NodeOf(lost)
-		next := wire.NewStoreID(node, wire.LifeOf(lost)+1)
 		switch i := slices.IndexFunc(known.Members, func(m *wire.Member) bool { return wire.NodeOf(m.Store) == node }); {
 		case i < 0:
-			known.Members = append(known.Members, &wire.Member{Store: next, LostKnowing: putBack})
+			known.Members = append(known.Members, member.NextLife(lost, nil, putBack))
 		default:
-			known.Members[i] = &wire.Member{Store: next, Address: known.Members[i].Address, Zone: known.Members[i].Zone, LostKnowing: putBack}
+			known.Members[i] = member.NextLife(lost, known.Members[i], putBack)
 		}
 	}
 	known.Policy, known.GivenUp = member.WithVersion(known.Policy, w.Version), member.Union(known.GivenUp, w.Order.GivenUp)
@@ -265,6 +275,7 @@ func (w work) createEmpty() error {
 			m.State.Standby = w.Unloaded.CloneVT()
 		}
 		w.StandbyEnd.End(&m)
+		w.outdateIndexes(&m)
 		if err := w.store.Engine.Remove(p.Span, replica.Locals(m)...); err != nil {
 			return err
 		}
@@ -274,8 +285,8 @@ func (w work) createEmpty() error {
 
 // endFindings lets the changed ranges serve. Their odd rows are gone by now, unless the operator has chosen to keep them (R12).
 func (w work) endFindings(ctx context.Context) error {
-	var odd replica.OddKeys
-	if err := odd.Load(w.store.Log); err != nil || len(odd.All()) == 0 {
+	odd, err := w.store.OddKeys()
+	if err != nil || len(odd.All()) == 0 {
 		return err
 	}
 	changed := slices.Clone(w.Empty)
@@ -314,8 +325,18 @@ func (w work) put(batch *mvcc.Batch, m command.Machine) error {
 		batch.Put([]byte(key), m.Progress.Floor, strconv.AppendUint(nil, raise(n), 10))
 		m.Progress.Written = m.Progress.Floor
 	}
+	w.outdateIndexes(&m)
 	for _, local := range replica.Locals(m) {
 		batch.SetLocal(local)
 	}
 	return nil
+}
+
+// outdateIndexes has a range wait for the end of each index over its rows, even one whose mark it has missed.
+func (w work) outdateIndexes(m *command.Machine) {
+	for _, index := range w.Indexes {
+		if index.Rows().Overlaps(m.State.Range.Span()) {
+			m.State = m.State.WithIndex(index, func(x *command.IndexState) { x.Marked, x.WentBack = cmp.Or(x.Marked, w.now), true })
+		}
+	}
 }

@@ -2,6 +2,7 @@
 //
 // 'recover apply' only leaves a [Share] in the store. Its node carries that out when it starts, and only once every survivor
 // is known to have a share of the same plan (R21). Until then a wrong plan has changed nothing, and another can replace it.
+// A running store gets its share by a call, and withholds the replicas concerned until then (R23).
 package share
 
 import (
@@ -57,6 +58,13 @@ type Share struct {
 	StandbyEnd Standby
 	// Unloaded, if the cluster is a standby, is the state in which Empty ranges wait for its job to load them.
 	Unloaded *command.Standby `json:",omitempty"`
+
+	// The rest is for a store that runs. Changed are the keys of all changes, and Withheld those in which this store has work.
+	Changed, Withheld span.Set `json:",omitempty"`
+	// Claimed says that another plan may replace this one, so the store must not be the first to begin it.
+	Claimed bool `json:",omitempty"`
+	// Indexes are those that serve lookups. Those of a changed range's rows must end before it shows any (N5).
+	Indexes []*wire.Index `json:",omitempty"`
 }
 
 // Spent is a replica that does not go on as it is. Unless it is kept or cut, it is removed.
@@ -109,4 +117,12 @@ func LoadLoss(disk vfs.FS, store datadir.Paths) (json.RawMessage, error) {
 		return nil, nil
 	}
 	return content, err
+}
+
+// Remove durably removes the store's share, if it has one.
+func Remove(disk vfs.FS, store datadir.Paths) error {
+	if err := disk.Remove(store.Share); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return statefile.SyncDir(disk, store.Root)
 }

@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/clusterid"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/rescue"
+)
+
+// byHand is a coordinator that stops wherever its test does. Its survivors are nodes 1 to 4.
+type byHand struct {
+	stage
+	rpc rpc.Options
+}
+
+func (s stage) byHand() byHand { return byHand{s, rpc.Options{Dial: s.network.open("hand").dial}} }
+
+func (h byHand) step(node int, step *wire.RecoveryStep) (*wire.RecoveryAnswer, error) {
+	conn, err := rpc.Dial(string(h.node(node).address), h.rpc)
+	require.NoError(h.t, err)
+	defer conn.Close()
+	step = step.CloneVT()
+	step.Cluster, err = clusterid.Parse(h.db.Cluster())
+	require.NoError(h.t, err)
+	step.Store = wire.StoreID(node)
+	return wire.NewSurvivorsClient(conn).Step(h.within(patience), step)
+}
+
+func (h byHand) giveUp() {
+	for _, kind := range []wire.RecoveryStep_Kind{wire.RecoveryStep_EXPECT, wire.RecoveryStep_GIVE_UP, wire.RecoveryStep_END_ATTEMPTS} {
+		for node := 1; node <= 4; node++ {
+			require.NoError(h.t, errorOf(h.step(node, &wire.RecoveryStep{Kind: kind, Lost: []wire.StoreID{5, 6}})))
+			time.Sleep(500 * time.Millisecond) // Gossip overtakes the coordinator.
+		}
+	}
+}
+
+// claim returns each survivor's next step, and the one after that.
+func (h byHand) claim() (prepare map[int]*wire.RecoveryStep, carryOut *wire.RecoveryStep) {
+	prepare = map[int]*wire.RecoveryStep{}
+	var surveys []*rescue.Survey
+	for node := 1; node <= 4; node++ {
+		answer, err := h.step(node, &wire.RecoveryStep{Kind: wire.RecoveryStep_CLAIM})
+		require.NoError(h.t, err)
+		surveys, prepare[node] = append(surveys, &rescue.Survey{}), &wire.RecoveryStep{Kind: wire.RecoveryStep_PREPARE, Ticket: answer.Ticket}
+		require.NoError(h.t, json.Unmarshal(answer.Survey, surveys[node-1]))
+	}
+	plan, err := rescue.NewPlan(surveys, []uint32{5, 6})
+	require.NoError(h.t, err)
+	shares, err := plan.Shares(hlc.Timestamp(time.Now().UnixNano()))
+	require.NoError(h.t, err)
+	for node, step := range prepare {
+		step.Share, err = json.Marshal(shares[wire.StoreID(node)])
+		require.NoError(h.t, err)
+	}
+	return prepare, &wire.RecoveryStep{Kind: wire.RecoveryStep_CARRY_OUT, Plan: plan.ID()}
+}
+
+func (h byHand) prepareAll() (carryOut *wire.RecoveryStep) {
+	prepare, carryOut := h.claim()
+	for node := 1; node <= 4; node++ {
+		require.NoError(h.t, errorOf(h.step(node, prepare[node])))
+	}
+	return carryOut
+}
+
+func (h byHand) requireOvertaken(node int, step *wire.RecoveryStep) {
+	h.t.Helper()
+	err := errorOf(h.step(node, step))
+	require.True(h.t, api.HasCode(err, api.Code_CONFLICT), "%v", err)
+}
+
+func (s stage) requireUnserved(key string) {
+	s.t.Helper()
+	require.ErrorIs(s.t, errorOf(s.db.Get(s.within(3*time.Second), []byte(key))), waybill.ErrUnavailable)
+}
+
+func TestRecoveryTakesNoShareOfAnOutdatedOrOvertakenPlan(t *testing.T) {
+	onHitStage(t, false, func(s stage) {
+		h := s.byHand()
+		s.loseAfter(func() {})
+		outdated, _ := h.claim()
+		for _, node := range lostPair {
+			s.node(node).start(0)
+		}
+		s.requireServed("s/since")
+		halved := waybill.NewTxn().WithID("halved").Put([]byte("s/half"), []byte("v"))
+		s.loseAfter(func() { s.write(halved) })
+		h.requireOvertaken(4, outdated[4])
+
+		h.giveUp()
+		late, _ := h.claim()
+		overtaken := h.prepareAll()
+		h.requireOvertaken(4, late[4])
+		status, err := s.db.TxnStatus(s.within(patience), "halved")
+		require.NoError(t, err)
+		require.Equal(t, waybill.TxnUnknown, status.State, "the marks come before any range serves")
+		h.claim()
+		s.node(4).crash()
+		s.node(4).start(0)
+		time.Sleep(5 * time.Second)
+		h.requireOvertaken(4, overtaken)
+		s.requireUnserved("s/since")
+		s.requireProblem("recovery is unfinished")
+
+		s.recoverPair()
+		require.Equal(t, []string{"v", ""}, []string{s.valueOf("s/since"), s.valueOf("s/half")})
+	})
+}
+
+func TestRecoveryThatOneSurvivorHasBegunNeedsNoCoordinatorAndNoOldDiskRepeatsIt(t *testing.T) {
+	onHitStage(t, false, func(s stage) {
+		h := s.byHand()
+		s.written("s/kept")
+		s.loseAfter(func() {})
+		h.giveUp()
+		carryOut := h.prepareAll()
+		prepared := s.node(4).copyDisk(s.dice)
+		s.node(4).crash()
+		require.NoError(t, errorOf(h.step(3, carryOut)))
+		s.node(4).start(0)
+		require.Equal(t, "v", s.valueOf("s/kept"))
+		s.emptyDisks(lostPair...)
+		s.requireServed("s/later")
+
+		// Its peers in the range are those that could tell at once.
+		s.node(4).crash()
+		s.node(4).disk, s.node(4).mayRejoin = prepared, true
+		s.node(4).start(0)
+		for range 100 {
+			if db := s.node(4).process.node.KV(); db != nil {
+				_, err := db.Get(s.within(100*time.Millisecond), keys.User([]byte("s/later")), 0)
+				require.False(t, api.HasCode(err, api.Code_NOT_FOUND))
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		s.requireServed("s/last")
+		require.Equal(t, "v", s.valueOf("s/later"))
+	})
+}
+
+// The stage's seed chooses the victims and their moments, and whether the cluster's own ranges are hit. Two operators give each order at once.
+func TestRecoveryOutlivesCrashesAndRivals(t *testing.T) {
+	onHitStage(t, *stageSeed%2 == 0, func(s stage) {
+		s.write(waybill.NewTxn().Put([]byte("s/kept"), []byte("v")).Put([]byte("s/z"), []byte("v")).Put([]byte("t/kept"), []byte("v")))
+		halved := waybill.NewTxn().WithID("halved").Add([]byte("a/half"), 1).Add([]byte("s/half"), 1)
+		s.loseAfter(func() {
+			s.write(halved)
+			s.deal([]string{"s/m", "t/m"})
+		})
+		for range 3 {
+			victim := s.node(oneOf(s.dice, 1, 3, 4, 4))
+			calls := []func() error{aside(func() error { return errorOf(s.tryRecovery()) }), aside(func() error {
+				return errorOf(s.clients[1].Recover(s.within(3*time.Minute), lostPair, waybill.RecoverOptions{KeepPartial: true}))
+			})}
+			if !s.dice.oneIn(4) {
+				time.Sleep(member.LeaseEndsWithin(6))
+			}
+			victim.process.fuse.Store(1 + s.dice.Int64N(30))
+			time.Sleep(2 * time.Second)
+			victim.crash()
+			victim.start(0)
+			for _, wait := range calls {
+				if err := wait(); err != nil {
+					require.Contains(t, []api.Code{api.Code_OUTCOME_UNKNOWN, api.Code_REFUSED}, api.AsError(err).Code, err)
+				}
+			}
+		}
+		recovery := s.recoverPair()
+		require.Subset(t, startsOf(recovery), []string{"s", "t"})
+		require.ErrorIs(t, errorOf(s.db.Exec(s.within(patience), halved)), waybill.ErrTooOld)
+		s.emptyDisks(lostPair...)
+		s.requireServed("s/later")
+		for key, want := range map[string]string{"s/kept": "v", "s/z": "v", "t/kept": "v", "a/half": "1", "s/half": ""} {
+			require.Equal(t, want, s.valueOf(key), key)
+		}
+		checked, err := s.db.CheckRanges(s.within(patience), waybill.Span{}, waybill.CheckOptions{})
+		require.NoError(t, err)
+		require.Empty(t, checked.Differences)
+	})
+}
+
+// Three of seven nodes are lost. One range had no other, one has two of its five left, and one has lost only the half that split off.
+func TestRecoveryBringsBackEmptyCutAndWideRanges(t *testing.T) {
+	onPreparedStage(t, 7, func(s stage) { s.limits.NoLevelling, s.bare = true, true }, func(s stage) {
+		s.deal([]string{"e", "s", "w", "x"})
+		s.setReplicas(waybill.Between("w", "x"), 5)
+		placeWith := func(homes map[string][]wire.StoreID) {
+			s.place(func(d *wire.Descriptor) []wire.StoreID {
+				switch named := homes[string(keys.Bare(d.Start))]; {
+				case named != nil && keys.IsUser(d.Start):
+					return named
+				case len(d.Replicas) >= 5:
+					return []wire.StoreID{1, 2, 3, 4, 5}
+				}
+				return []wire.StoreID{1, 2, 3}
+			})
+		}
+		homes := map[string][]wire.StoreID{"e": {5, 6, 7}, "s": {5, 6, 4}, "w": {5, 6, 7, 3, 4}}
+		placeWith(homes)
+		for _, key := range []string{"e/1", "s/1", "s/z", "w/1"} {
+			s.written(key)
+		}
+		link := s.link(waybill.BackupOptions{})
+		s.loseAfter(func() {
+			s.deal([]string{"s/m"})
+			homes["s/m"] = []wire.StoreID{1, 2, 3}
+			placeWith(homes)
+			s.written("s/y")
+			s.written("w/2")
+			s.node(7).crash()
+		})
+		stop := keepCalling(200*time.Millisecond, func(context.Context) { require.NoError(t, s.put("s/x")) })
+		defer stop()
+		lost := []int{5, 6, 7}
+		recovery, err := s.db.Recover(s.within(patience), lost, waybill.RecoverOptions{KeepPartial: true})
+		require.NoError(t, err)
+		require.Equal(t, []string{"e", "s", "w"}, startsOf(recovery))
+		require.Equal(t, "s/m", string(recovery.Ranges[1].To))
+		require.Equal(t, 0, slices.IndexFunc(recovery.Ranges, (*api.RecoveredRange).GetEmpty))
+		empty := waybill.Between("e", "s")
+		require.NoError(t, errorOf(s.db.Restore(s.within(patience), standbyURL, waybill.RestoreOptions{AsOf: link.End, Span: &empty})))
+		s.emptyDisks(lost...)
+		s.requireServed("w/later")
+		for _, key := range []string{"e/1", "s/1", "s/y", "s/z", "w/1", "w/2"} {
+			require.Equal(t, "v", s.valueOf(key), key)
+		}
+	})
+}
