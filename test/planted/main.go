@@ -61,5 +61,5 @@ func main() {
 }
 
 func allBugs() []bug {
-	return slices.Concat(leaseBugs, permitBugs, fiveBugs, hedgeBugs, sealBugs, searchBugs, storageBugs, txnBugs, hotBugs, streamBugs, outcomeBugs, feedBugs, accessBugs, importBugs, abortBugs, admissionBugs, bulkBugs, chainBugs, standbyBugs, pastBugs, stampBugs, fenceBugs, rejoinBugs, indexBugs, clusterBugs)
+	return slices.Concat(leaseBugs, permitBugs, fiveBugs, hedgeBugs, sealBugs, searchBugs, storageBugs, txnBugs, hotBugs, streamBugs, outcomeBugs, feedBugs, accessBugs, importBugs, abortBugs, admissionBugs, bulkBugs, chainBugs, standbyBugs, pastBugs, stampBugs, fenceBugs, rejoinBugs, indexBugs, clusterBugs, recoveryBugs)
 }

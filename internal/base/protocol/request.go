@@ -43,6 +43,11 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.CallerRule.priority":               uint32(CallerRules),
 	"waybill.v1.CallerRule.rate":                   uint32(CallerRules),
 
+	"waybill.v1.RecoverRequest.lost":          uint32(RunningRecovery),
+	"waybill.v1.RecoverRequest.keep_partial":  uint32(RunningRecovery),
+	"waybill.v1.RecoverRequest.allow_repeats": uint32(RunningRecovery),
+	"waybill.v1.RecoverRequest.odd_rows":      uint32(RunningRecovery),
+
 	"waybill.v1.SetReplicasRequest.span":          uint32(FiveVoters),
 	"waybill.v1.SetReplicasRequest.next_revision": uint32(FiveVoters),
 	"waybill.v1.SpanReplicas.from":                uint32(FiveVoters),
@@ -68,6 +73,7 @@ var requestFields = map[protoreflect.FullName]uint32{
 // wholeRequests names those of which every field is new, so that a refusal does not blame their first.
 var wholeRequests = map[protoreflect.Name]string{
 	"CreateIndexRequest": "an index", "CheckIndexRequest": "an index", "DropIndexRequest": "an index", "StartExportRequest": "an export to a URL",
+	"RecoverRequest": "a recovery while the nodes run",
 }
 
 // IsOrder reports whether a gRPC method is one of the public ones whose requests other nodes may act on, as through a job's record.

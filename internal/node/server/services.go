@@ -54,7 +54,7 @@ func (inc *incarnation) startServices(n *Node) {
 	archives, spool := archive.Opener(inc.cfg.Blobs, inc.cfg.BackupKeys), inc.newSpool()
 	readPolicy := func(ctx context.Context) (*wire.Policy, error) { return policy.Read(ctx, inc.db, inc.members) }
 	backups := backup.New(backup.Config{
-		AwaitRecovery: inc.recovery.Await, Reverted: rewind.Reverted,
+		AwaitRecovery: inc.survivor.Await, Reverted: rewind.Reverted,
 
 		Cluster: admin.ClusterName(inc.identity.Cluster), DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives,
 		Limits: inc.cfg.Limits.Backup, Logger: inc.log, Idle: inc.meter.Idle,
