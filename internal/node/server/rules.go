@@ -80,6 +80,8 @@ var rules = map[string]rule{
 	api.Admin_SetReplicas_FullMethodName:   ordering,
 	api.Checks_CheckRanges_FullMethodName:  inspecting,
 
+	api.Recoveries_Recover_FullMethodName: ordering,
+
 	api.Certificates_ListRevocations_FullMethodName:   watching,
 	api.Certificates_RevokeCertificate_FullMethodName: ordering,
 
