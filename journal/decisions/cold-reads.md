@@ -116,7 +116,25 @@ Three nodes of 0.28 GB with 3 MiB of cache served the quiet ledger at 30,000 req
 **What stands in the way.** The target of 10 µs and 4 KiB for a miss is not met. Gets were still 30% of those nodes' CPU, of which the kernel had about 12, indexes and filters 8, and decompressing blocks of 32 KiB 3.
 A miss is looked up three or four times: in its packet's gets, as a request on the reactor, and once or twice by a worker. Parking it at the first would save about 5%, by the samples of the tries between.
 
-Jobs are still not charged for their reads. In one cold run of the whole main job at 15,000 requests a second, they had 8% of the samples that start a transfer: backups 4, the survey 2, searches for deleted rows 1, and imports 0.4.
+In one cold run of the whole main job at 15,000 requests a second, jobs had 8% of the samples that start a transfer: backups 4, the survey 2, searches for deleted rows 1, and imports 0.4.
+
+## Jobs get the reads that clients leave
+
+Jobs gave way only once 64 reads were at the disk and more queued. But a disk serves its queue in order. If clients need a share *p* of its cap, each worker of a job keeps *p*/(1−*p*) of their reads waiting, long before that.
+So the workers are now halved while clients' reads are late, and regained slowly.
+
+| One node, 500 reads a second, 300 cold gets a second, and imports of existing keys, on simulated time | Before | After |
+|---|---|---|
+| The gets' p50, and p99 | 19 and 60 ms | 5.6 and 53 ms |
+| Imports in 8 s | 3 | 3 |
+
+| Option | Why not |
+|---|---|
+| A price for each read, out of `import_rate` and `backup_rate` | Those follow the cores, and a disk's cap does not. Any price would be too low for one disk and too high for the next |
+| One worker whenever four reads wait | A sound volume of 1 ms always has more than that at it |
+| Marking each read as a job's, and ordering them in the table's reader | The mark would have to pass through every iterator, and the device's queue would still be in order |
+
+**The p99 is the import's commit.** Its requests first wait in their ranges, and then go on outside the workers, all at once. That is about two reads for each range, once, and writers wait for them.
 
 ## A hot row lost its slot
 

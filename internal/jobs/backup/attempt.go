@@ -110,7 +110,9 @@ func (a *attempt) export(ctx context.Context) error {
 			}})
 		}
 	}
-	return dispatch.Run(ctx, a.DB.Router(), dispatch.Limits{PerNode: perNode, Patience: a.Limits.Patience, LeftOut: a.doWithout}, tasks)
+	// Holders differ in speed and in leases. Calls that have to queue would all wait for the last of them.
+	share := len(tasks) > perNode*len(byHolder)
+	return dispatch.Run(ctx, a.DB.Router(), dispatch.Limits{PerNode: perNode, Share: share, Patience: a.Limits.Patience, LeftOut: a.doWithout}, tasks)
 }
 
 // pieces cuts what is left of the scope at the ranges' bounds, and where keys that are new to the chain

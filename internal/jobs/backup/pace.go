@@ -39,7 +39,11 @@ func (r pacedRanges) halvingTime() time.Duration {
 func (r pacedRanges) Do(ctx context.Context, req *wire.Request) (*wire.Response, error) {
 	resp, err := r.ranges.Do(ctx, req)
 	halvings := max(time.Since(hlc.Time(req.Export.End))/r.halvingTime(), 0)
-	r.pacer.Pay(ctx, (pageCost+max(len(resp.GetBlock()), entryCost*int(resp.GetSkipped())))>>halvings)
+	pay := r.pacer.Pay
+	if resp.GetAmongLive() {
+		pay = r.pacer.PayAnyway // The holder serves clients, though this node may not.
+	}
+	pay(ctx, (pageCost+max(len(resp.GetBlock()), entryCost*int(resp.GetSkipped())))>>halvings)
 	return resp, err
 }
 

@@ -71,7 +71,8 @@ var pauses = retry.Policy{First: 50 * time.Millisecond, Max: 10 * time.Second}
 // Run does all tasks, or returns the first error that trying elsewhere did not cure.
 func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 	r := &run{nodes: nodes, stores: slices.Clone(nodes.Stores()), patience: limits.Patience, attempts: cmp.Or(limits.Attempts, defaultAttempts), share: limits.Share,
-		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}, latest: map[wire.StoreID]error{}, failures: map[wire.StoreID]int{}}
+		queues: map[wire.StoreID][]Task{}, failed: map[wire.StoreID]time.Time{}, latest: map[wire.StoreID]error{}, failures: map[wire.StoreID]int{},
+		working: map[wire.StoreID]int{}}
 	if len(r.stores) == 0 {
 		return api.Errorf(api.Code_UNAVAILABLE, "this node knows no member of the cluster yet")
 	}
@@ -105,6 +106,7 @@ func Run(ctx context.Context, nodes Nodes, limits Limits, tasks []Task) error {
 					if err := r.do(ctx, store, task); err != nil {
 						return err
 					}
+					r.finish(store)
 					task, more = r.take(store)
 					start(store)
 				}
@@ -156,6 +158,7 @@ type run struct {
 	failed   map[wire.StoreID]time.Time
 	latest   map[wire.StoreID]error // the result of each store's last task
 	failures map[wire.StoreID]int
+	working  map[wire.StoreID]int // the tasks that each has taken and not finished
 	rotation int
 }
 
@@ -169,7 +172,7 @@ func (r *run) take(store wire.StoreID) (Task, bool) {
 		busiest = slices.MaxFunc(r.stores, func(a, b wire.StoreID) int { return len(r.queues[a]) - len(r.queues[b]) })
 	}
 	choices := []wire.StoreID{store, 0, busiest}
-	if slices.Contains(r.slow, store) {
+	if slices.Contains(r.slow, store) || r.turnedSlow(store) {
 		if choices = choices[:1]; r.share {
 			return Task{}, false
 		}
@@ -177,10 +180,24 @@ func (r *run) take(store wire.StoreID) (Task, bool) {
 	for _, near := range choices {
 		if queue := r.queues[near]; len(queue) > 0 {
 			r.queues[near] = queue[1:]
+			r.working[store]++
 			return queue[0], true
 		}
 	}
 	return Task{}, false
+}
+
+// turnedSlow reports whether a store is slow now, and another that is not will come back for the tasks that it leaves.
+func (r *run) turnedSlow(store wire.StoreID) bool {
+	return r.nodes.Slow(store) && slices.ContainsFunc(r.stores, func(other wire.StoreID) bool {
+		return r.working[other] > 0 && !slices.Contains(r.slow, other) && !r.nodes.Slow(other)
+	})
+}
+
+func (r *run) finish(store wire.StoreID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.working[store]--
 }
 
 func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {

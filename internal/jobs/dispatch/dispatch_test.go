@@ -166,3 +166,34 @@ func TestTaskThatWasUnderWayDoesNotClearItsNodesFailure(t *testing.T) {
 		require.Equal(t, []wire.StoreID{2}, leftOut)
 	})
 }
+
+// turningSlow has each of its stores say that it is slow from some time on.
+type turningSlow struct {
+	threeNodes
+	from map[wire.StoreID]time.Time
+}
+
+func (n turningSlow) Slow(store wire.StoreID) bool {
+	from, ok := n.from[store]
+	return ok && time.Now().After(from)
+}
+
+// A new cluster is idle, so a host robs its node only once a restore has begun.
+func TestNodeThatTurnsSlowTakesNoMoreTasksUnlessAllDo(t *testing.T) {
+	for slow, want := range map[int][]int32{1: {2, 29, 29}, 3: {20, 20, 20}} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes := turningSlow{from: map[wire.StoreID]time.Time{}}
+			for _, store := range nodes.Stores()[:slow] {
+				nodes.from[store] = time.Now().Add(1500 * time.Millisecond)
+			}
+			var done [4]atomic.Int32
+			task := Task{Near: 1, Do: func(_ context.Context, c grpc.ClientConnInterface) error {
+				time.Sleep(time.Second)
+				done[c.(conn).store].Add(1)
+				return nil
+			}}
+			require.NoError(t, Run(t.Context(), nodes, Limits{PerNode: 1, Share: true}, slices.Repeat([]Task{task}, 60)))
+			require.Equal(t, want, []int32{done[1].Load(), done[2].Load(), done[3].Load()})
+		})
+	}
+}

@@ -1,15 +1,13 @@
 package kvservice
 
 import (
-	"math"
-
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/probe"
 )
 
-// While the node is loaded or its disk saturated, bulk has one worker for every loadedShare cores, and at least one.
+// While the node is loaded, bulk has one worker for every loadedShare cores, and at least one.
 const loadedShare = 4
 
 var probeBulkYielded = probe.New("bulk_request_gave_way")
@@ -26,15 +24,24 @@ func (s *Server) startBulk(req *wire.Request, done func(*wire.Response)) {
 	s.bulk.add(func() {
 		s.submit(req, s.mono()-arrived, s.store.Submit, func(resp *wire.Response) {
 			s.admission.Release(admission.Bulk, cost)
+			if req.Export != nil {
+				resp.AmongLive = s.servesOthers()
+			}
 			done(resp)
 		})
 	}, false)
 }
 
 func (s *Server) bulkWorkersAllowed() int {
-	if !s.admission.Loaded() && !s.cold.full() {
-		return math.MaxInt
+	allowed := s.bulk.count
+	if s.servesOthers() {
+		allowed = s.cold.share.allowed(s.mono(), allowed)
 	}
-	probeBulkYielded.Hit()
-	return max(cores.Available()/loadedShare, 1)
+	if s.admission.Loaded() {
+		allowed = min(allowed, max(cores.Available()/loadedShare, 1))
+	}
+	if allowed < s.bulk.count {
+		probeBulkYielded.Hit()
+	}
+	return allowed
 }

@@ -34,6 +34,7 @@ type coldReads struct {
 	workers
 	// A node whose data is in memory never starts them.
 	started sync.Once
+	share   diskShare
 }
 
 // isPlainRead reports whether the request is a read that may start afresh after a brief try.
@@ -46,12 +47,22 @@ func (s *Server) diskBusy() bool { return s.store.DiskWaits() >= busyWaits }
 // sparingWorker returns the way into the store for a worker. afresh is for startCold.
 func (s *Server) sparingWorker(arrived time.Duration, afresh servesAfresh) submitter {
 	return func(req *wire.Request, done func(*wire.Response)) {
-		if !isPlainRead(req) || !req.UsesCredit() || !s.diskBusy() {
+		switch {
+		case !isPlainRead(req) || !req.UsesCredit():
 			s.store.Submit(req, done)
-		} else if s.store.TryBrief(req, done) != nil {
+		case !s.diskBusy():
+			s.submitTimed(req, done)
+		case s.store.TryBrief(req, done) != nil:
 			s.startCold(req, arrived, afresh, done)
 		}
 	}
+}
+
+// submitTimed is the way into the store for a client's read that may need the disk.
+func (s *Server) submitTimed(req *wire.Request, done func(*wire.Response)) {
+	began := s.mono()
+	s.store.Submit(req, done)
+	s.cold.share.note(s.mono() - began)
 }
 
 // servesAfresh starts a request from the beginning.
@@ -71,7 +82,7 @@ func (s *Server) startCold(req *wire.Request, arrived time.Duration, afresh serv
 			if waited := s.mono() - arrived; req.Expired(waited + waited/lateShare) {
 				refuseCold(done)
 			} else {
-				afresh(req, waited, s.store.Submit)
+				afresh(req, waited, s.submitTimed)
 			}
 		}, !req.Begins())
 	}

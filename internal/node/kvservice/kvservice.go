@@ -162,8 +162,8 @@ func Start(config Config) *Server {
 	s.peekers.New = newPeeker
 	s.workers.start(s, min(max(minWorkers, workersPerCore*available), maxWorkers))
 	s.bulk.allowed, s.long.allowed = s.bulkWorkersAllowed, s.longWorkersAllowed
-	s.long.start(s, max(minBulkWorkers, available))
 	s.bulk.start(s, max(minBulkWorkers, available))
+	s.long.start(s, s.bulk.count)
 	config.Router.Attach(s)
 	return s
 }

@@ -2,7 +2,6 @@ package kvservice
 
 import (
 	"cmp"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +31,8 @@ func (s *Server) servesOthers() bool { return s.meter != nil && s.meter.Idle() <
 
 func (s *Server) longWorkersAllowed() int {
 	allowed := s.bulkWorkersAllowed()
-	if allowed == math.MaxInt && s.servesOthers() {
-		return max(cores.Available()/2, 1)
+	if s.servesOthers() {
+		return min(allowed, max(cores.Available()/2, 1))
 	}
 	return allowed
 }

@@ -126,3 +126,41 @@ func TestASplitDelaysNoCachedRowWhileTheDiskIsAtItsCap(t *testing.T) {
 		require.Less(t, time.Since(asked), 20*time.Millisecond, "a cached row waited")
 	}
 }
+
+func TestJobsGetOnlyTheReadsThatClientsLeave(t *testing.T) {
+	const perSecond, seconds = cappedReads * 6 / 10, 8
+	c := startCapped(t)
+	var calls sync.WaitGroup
+	var passes atomic.Int64
+	jobs, end := context.WithCancel(c.ctx)
+	// Each row of an import has to be looked up.
+	existing := func(yield func(waybill.Row, error) bool) {
+		for i := 0; i < coldRows && yield(waybill.Row{Key: coldKey(i)}, nil); {
+			i += 50
+		}
+	}
+	calls.Go(func() {
+		for jobs.Err() == nil {
+			if _, err := c.db.ImportRows(jobs, existing, waybill.ImportOptions{OnExisting: waybill.SkipExisting}); err == nil {
+				passes.Add(1)
+			}
+		}
+	})
+	took := make([]time.Duration, perSecond*seconds)
+	for i := range took {
+		time.Sleep(time.Second / perSecond)
+		calls.Go(func() {
+			began := time.Now()
+			_, err := c.db.Get(c.ctx, coldKey(i*37))
+			assert.NoError(t, err)
+			took[i] = time.Since(began)
+		})
+	}
+	end()
+	calls.Wait()
+	took = took[perSecond:]
+	slices.Sort(took)
+	t.Logf("p50 %v, p90 %v, p99 %v, beside %d imports", took[len(took)/2], took[len(took)*9/10], took[len(took)*99/100], passes.Load())
+	require.Less(t, took[len(took)*8/10], 10*time.Millisecond)
+	require.NotZero(t, passes.Load(), "the job was shut out")
+}
