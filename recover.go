@@ -35,7 +35,7 @@ type RecoverOptions struct {
 //
 // It takes 20 to 40 s. After [ErrOutcomeUnknown], call it again. A call after its end changes nothing, and gives the same report.
 func (db *DB) Recover(ctx context.Context, lost []int, o RecoverOptions) (recovery *Recovery, _ error) {
-	req := &api.RecoverRequest{KeepPartial: o.KeepPartial, AllowRepeats: o.AllowRepeats, OddRows: o.OddRows}
+	req := &api.RecoverRequest{AllowRepeats: o.AllowRepeats, OddRows: o.OddRows}
 	for _, node := range lost {
 		req.Lost = append(req.Lost, uint32(min(max(node, 0), math.MaxInt32)))
 	}
@@ -47,8 +47,15 @@ func (db *DB) Recover(ctx context.Context, lost []int, o RecoverOptions) (recove
 		if err != nil {
 			return err
 		}
-		recovery, err = api.NewRecoveriesClient(conn).Recover(ctx, req)
-		sent = sent || o.KeepPartial && api.HasCode(err, api.Code_UNAVAILABLE)
+		// The preview shows that the node answers. An order to a lost one would leave every later refusal in doubt.
+		recoveries := api.NewRecoveriesClient(conn)
+		if recovery, err = recoveries.Recover(ctx, req); err != nil || !o.KeepPartial {
+			return err
+		}
+		order := req.CloneVT()
+		order.KeepPartial = true
+		recovery, err = recoveries.Recover(ctx, order)
+		sent = sent || api.HasCode(err, api.Code_UNAVAILABLE)
 		return err
 	})
 	if err != nil && sent {
