@@ -59,7 +59,8 @@ func sharedFlags(root *cobra.Command) map[string]string {
 	for _, cmd := range runnable(root) {
 		for _, f := range flagsOf(cmd) {
 			text := describe(f)
-			if uses[text]++; uses[text] > max(1, uses[shared[f.Name]]) {
+			uses[text]++
+			if uses[text] > max(1, uses[shared[f.Name]]) {
 				shared[f.Name] = text
 			}
 		}
