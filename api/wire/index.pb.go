@@ -33,6 +33,8 @@ const (
 	IndexStep_END IndexStep_Step = 2
 	// To the rows' ranges, which take puts without entries, above timestamp.
 	IndexStep_UNMARK IndexStep_Step = 3
+	// To the entries' ranges, when the cluster rejoins as a standby. They serve no lookup until an OPEN above timestamp.
+	IndexStep_CLOSE IndexStep_Step = 4
 )
 
 // Enum value maps for IndexStep_Step.
@@ -42,12 +44,14 @@ var (
 		1: "OPEN",
 		2: "END",
 		3: "UNMARK",
+		4: "CLOSE",
 	}
 	IndexStep_Step_value = map[string]int32{
 		"MARK":   0,
 		"OPEN":   1,
 		"END":    2,
 		"UNMARK": 3,
+		"CLOSE":  4,
 	}
 )
 
@@ -233,7 +237,11 @@ type IndexRecord struct {
 	Source      uint64 `protobuf:"fixed64,5,opt,name=source,proto3" json:"source,omitempty"`
 	SourceWhole uint64 `protobuf:"fixed64,6,opt,name=source_whole,json=sourceWhole,proto3" json:"source_whole,omitempty"`
 	// Set while a standby serves lookups.
-	Mirror        *IndexMirror `protobuf:"bytes,7,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Mirror *IndexMirror `protobuf:"bytes,7,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// Set with whole_from, if the index was filled in a standby: the time from which each row has had its entry.
+	MirroredFrom uint64 `protobuf:"fixed64,8,opt,name=mirrored_from,json=mirroredFrom,proto3" json:"mirrored_from,omitempty"`
+	// The job of the last rejoin that has kept the index. It then stands for any of the primary's that has its definition.
+	KeptBy        uint64 `protobuf:"fixed64,9,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +325,20 @@ func (x *IndexRecord) GetMirror() *IndexMirror {
 	return nil
 }
 
+func (x *IndexRecord) GetMirroredFrom() uint64 {
+	if x != nil {
+		return x.MirroredFrom
+	}
+	return 0
+}
+
+func (x *IndexRecord) GetKeptBy() uint64 {
+	if x != nil {
+		return x.KeptBy
+	}
+	return 0
+}
+
 // IndexMirror says that every row which was live at any time between two of the primary's has its entry.
 type IndexMirror struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -381,9 +403,11 @@ func (x *IndexMirror) GetEntriesAt() uint64 {
 
 // IndexSpec is what an index's job does. It has either field, or both.
 type IndexSpec struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Drop          *Index                 `protobuf:"bytes,1,opt,name=drop,proto3" json:"drop,omitempty"`
-	Create        *Index                 `protobuf:"bytes,2,opt,name=create,proto3" json:"create,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Drop   *Index                 `protobuf:"bytes,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Create *Index                 `protobuf:"bytes,2,opt,name=create,proto3" json:"create,omitempty"`
+	// If not zero, a rejoin has gone back to this time, at which the index to create had all its entries.
+	KeptSince     uint64 `protobuf:"fixed64,3,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +454,13 @@ func (x *IndexSpec) GetCreate() *Index {
 		return x.Create
 	}
 	return nil
+}
+
+func (x *IndexSpec) GetKeptSince() uint64 {
+	if x != nil {
+		return x.KeptSince
+	}
+	return 0
 }
 
 // IndexCheckpoint is how far a backfill has come.
@@ -530,17 +561,18 @@ const file_api_wire_index_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06fields\x18\x04 \x03(\tR\x06fields\x12\x18\n" +
-	"\acreated\x18\x05 \x01(\x06R\acreated\"\xb7\x01\n" +
+	"\acreated\x18\x05 \x01(\x06R\acreated\"\xc2\x01\n" +
 	"\tIndexStep\x120\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1c.waybill.wire.IndexStep.StepR\x04step\x12)\n" +
 	"\x05index\x18\x02 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"/\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\":\n" +
 	"\x04Step\x12\b\n" +
 	"\x04MARK\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\a\n" +
 	"\x03END\x10\x02\x12\n" +
 	"\n" +
-	"\x06UNMARK\x10\x03\"\xf1\x01\n" +
+	"\x06UNMARK\x10\x03\x12\t\n" +
+	"\x05CLOSE\x10\x04\"\xaf\x02\n" +
 	"\vIndexRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12)\n" +
 	"\x05index\x18\x02 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12\x10\n" +
@@ -549,15 +581,19 @@ const file_api_wire_index_proto_rawDesc = "" +
 	"whole_from\x18\x04 \x01(\x06R\twholeFrom\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\x06R\x06source\x12!\n" +
 	"\fsource_whole\x18\x06 \x01(\x06R\vsourceWhole\x121\n" +
-	"\x06mirror\x18\a \x01(\v2\x19.waybill.wire.IndexMirrorR\x06mirror\"Z\n" +
+	"\x06mirror\x18\a \x01(\v2\x19.waybill.wire.IndexMirrorR\x06mirror\x12#\n" +
+	"\rmirrored_from\x18\b \x01(\x06R\fmirroredFrom\x12\x17\n" +
+	"\akept_by\x18\t \x01(\x06R\x06keptBy\"Z\n" +
 	"\vIndexMirror\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x1d\n" +
 	"\n" +
-	"entries_at\x18\x03 \x01(\x06R\tentriesAt\"a\n" +
+	"entries_at\x18\x03 \x01(\x06R\tentriesAt\"\x80\x01\n" +
 	"\tIndexSpec\x12'\n" +
 	"\x04drop\x18\x01 \x01(\v2\x13.waybill.wire.IndexR\x04drop\x12+\n" +
-	"\x06create\x18\x02 \x01(\v2\x13.waybill.wire.IndexR\x06create\"\x95\x01\n" +
+	"\x06create\x18\x02 \x01(\v2\x13.waybill.wire.IndexR\x06create\x12\x1d\n" +
+	"\n" +
+	"kept_since\x18\x03 \x01(\x06R\tkeptSince\"\x95\x01\n" +
 	"\x0fIndexCheckpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +

@@ -36,6 +36,11 @@ Its first link is a full backup, and blocks have no bounds in time. Reading it w
 | Go on with the old primary's chain | No full backup at all, but two clusters would own, sign and expire one URL |
 | **End the full backup at the promotion, and follow it with an incremental** | Chosen. No reader changes. The first `backup create` makes two links, and reports them as one |
 
+## Indexes
+
+Sweeps may have deleted the entries of rows that come back. The first build dropped each index, and filled the primary's anew ("Let an old primary or a drilled standby rejoin its backup"). That reads every row, and refuses lookups meanwhile.
+Now an index that was whole at the shared time is closed, gets its deleted entries back from their own history, and follows. The entries of given-up rows stay until they are swept, since a lookup checks each against its row.
+
 ## Figures
 
 `bench standby rejoin` has both clusters overwrite random rows, so the old primary gives up as many versions as it must catch up on.
@@ -43,7 +48,6 @@ Its first link is a full backup, and blocks have no bounds in time. Reading it w
 ## What stands in the way
 
 - **The promoted cluster's first backup copies everything,** and the old primary can rejoin only after it. That backup is needed anyway, but at 40 TB it takes hours.
-- **Indexes are dropped and filled anew,** and refuse lookups meanwhile. Sweeps may have deleted the entries of rows that come back.
 - **A drill must end within the history.** A fenced primary keeps the shared time for as long as it is fenced, which costs nothing without writes.
 - **A cluster's own URL cannot be used again.** Its old links may have given-up writes, and its last word may be a fence, which a standby would take for that of its next promotion.
 - **A range that loses its majority during the two passes** may be left with its own history. The standby then stops, and a new one must be started.

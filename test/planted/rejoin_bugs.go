@@ -4,6 +4,7 @@ const (
 	rejoinState   = "internal/ranges/command/rejoin.go"
 	rejoinHolder  = "internal/ranges/holder/rejoin.go"
 	givesUp       = "TestOldPrimaryGivesUpItsLastWritesForGood"
+	keepsIndexes  = "TestRejoinKeepsTheIndexesThatWereWhole"
 	refusesRejoin = "TestRejoinRefusesWhatItCannotProve"
 	keepsShared   = "TestFencedPrimaryKeepsTheSharedTimeAndReadsNoFullBackup"
 )
@@ -60,8 +61,18 @@ var rejoinBugs = []bug{
 		"./test/sim", givesUp,
 	},
 	{
-		"S15", "an index keeps the entries of the history that was given up",
-		[]edit{{"internal/jobs/index/rejoin.go", "if s == nil {", "if true {"}},
+		"N6", "rows that a rejoin brings back lack their swept entries",
+		[]edit{{"internal/jobs/index/rejoin.go", "if !v.Deleted {", "if true {"}},
 		"./test/sim", givesUp,
+	},
+	{
+		"N6", "a rejoin keeps an index that was made after the shared time",
+		[]edit{{"internal/jobs/index/rejoin.go", "cmp.Or(r.MirroredFrom, r.WholeFrom) <= shared", "cmp.Or(r.MirroredFrom, r.WholeFrom) > 0"}},
+		"./test/sim", keepsIndexes,
+	},
+	{
+		"N6", "a rejoined standby's index serves lookups as if it were whole",
+		[]edit{{"internal/ranges/holder/indexes.go", ", x.WholeFrom <= x.Closed:", ":"}},
+		"./test/sim", keepsIndexes,
 	},
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,18 +15,28 @@ import (
 
 // S14 and S15, in all of this file.
 
-// rejoinThrough begins a fault once the writes are saved, and repeats the order until the cluster follows. It returns the keys of the last file.
-func (s stage) rejoinThrough(url string, fault func()) map[string]bool {
+// rejoinThrough begins a fault some time after the writes are saved, and repeats the order until the cluster follows. It returns the
+// keys of the last file, and whether the first order was over before the fault.
+func (s stage) rejoinThrough(url string, after time.Duration, fault func(stage)) (givenUp map[string]bool, missed bool) {
 	s.t.Helper()
 	var faulting sync.WaitGroup
 	var once sync.Once
+	var answered atomic.Bool
 	var last []waybill.Row
 	for tries := 1; ; tries++ {
 		r, file, err := s.tryRejoin(url, func() error {
-			once.Do(func() { faulting.Go(fault) })
+			once.Do(func() {
+				faulting.Go(func() {
+					time.Sleep(after)
+					missed = answered.Load()
+					fault(s)
+				})
+			})
 			return nil
 		})
-		if faulting.Wait(); file != nil {
+		answered.Store(true)
+		faulting.Wait()
+		if file != nil {
 			last = file
 		}
 		if err == nil {
@@ -36,19 +47,23 @@ func (s stage) rejoinThrough(url string, fault func()) map[string]bool {
 		require.Less(s.t, tries, 4)
 		time.Sleep(5 * time.Second)
 	}
-	givenUp := map[string]bool{}
+	givenUp = map[string]bool{}
 	for _, v := range last {
 		givenUp[string(v.Key)] = true
 	}
-	return givenUp
+	return givenUp, missed
 }
 
-func (s stage) promoteThrough(o waybill.PromoteOptions, fault func()) {
+func (s stage) promoteThrough(o waybill.PromoteOptions, after time.Duration, fault func(stage)) {
 	s.t.Helper()
 	var faulting sync.WaitGroup
-	faulting.Go(fault)
+	faulting.Go(func() {
+		time.Sleep(after)
+		fault(s)
+	})
 	_, err := s.tryPromote(o)
-	if faulting.Wait(); err != nil {
+	faulting.Wait()
+	if err != nil {
 		s.t.Logf("the first order: %v", err)
 		time.Sleep(15 * time.Second)
 		s.promote(o)
@@ -71,33 +86,25 @@ func (w *writers) requireAccounted(serving stage, givenUp map[string]bool) {
 
 func TestLoadRunsThroughSwitchReturnDrillAndTakeover(t *testing.T) {
 	for name, hit := range map[string]func(s stage){
-		"one_node": func(s stage) {
+		"one_node_and_storage": func(s stage) {
 			s.node(1).crash()
+			s.blobFaults.Add(1)
 			time.Sleep(8 * time.Second)
+			s.blobFaults.Add(-1)
 			s.node(1).start(0)
 		},
 		"all_nodes": stage.powerCut,
-		"storage": func(s stage) {
-			s.blobFaults.Add(1)
-			time.Sleep(5 * time.Second)
-			s.blobFaults.Add(-1)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onTwoSites(t, func(a, b stage) {
-				fault := func(s stage, after time.Duration) func() {
-					return func() {
-						time.Sleep(after)
-						hit(s)
-					}
-				}
 				a.withWriters(b, func(w *writers) {
 					// handOver switches, and has the old primary follow.
 					handOver := func(from, to stage, url string) {
-						to.promoteThrough(switching, fault(to, 600*time.Millisecond))
+						to.promoteThrough(switching, 600*time.Millisecond, hit)
 						w.awaitWrites(to.world == b.world)
 						since := to.linkAt(url).Start
-						require.Empty(t, from.rejoinThrough(url, fault(from, 60*time.Millisecond)), "a switch gives nothing up")
+						givenUp, _ := from.rejoinThrough(url, 60*time.Millisecond, hit)
+						require.Empty(t, givenUp, "a switch gives nothing up")
 						shared, err := to.db.Standby(to.within(patience))
 						require.NoError(t, err)
 						require.Less(t, shared.Applied, since)
@@ -107,20 +114,20 @@ func TestLoadRunsThroughSwitchReturnDrillAndTakeover(t *testing.T) {
 					handOver(b, a, thirdURL)
 
 					drilled := a.linkAt(thirdURL).End
-					b.promoteThrough(waybill.PromoteOptions{Mode: waybill.Drill}, fault(b, 300*time.Millisecond))
+					b.promoteThrough(waybill.PromoteOptions{Mode: waybill.Drill}, 300*time.Millisecond, hit)
 					w.awaitWrites(true)
-					givenUp := b.rejoinThrough(thirdURL, fault(b, 90*time.Millisecond))
+					givenUp, _ := b.rejoinThrough(thirdURL, 90*time.Millisecond, hit)
 					require.NotEmpty(t, givenUp)
 					b.requireFollows(a, thirdURL, drilled)
 
 					w.awaitWrites(false)
 					a.crashAll()
-					b.promoteThrough(waybill.PromoteOptions{}, fault(b, 5*time.Second))
+					b.promoteThrough(waybill.PromoteOptions{}, 5*time.Second, hit)
 					w.awaitWrites(true)
 					const fourthURL = "s3://backups/fourth"
 					b.linkAt(fourthURL)
 					a.startAll()
-					lost := a.rejoinThrough(fourthURL, fault(a, 120*time.Millisecond))
+					lost, _ := a.rejoinThrough(fourthURL, 120*time.Millisecond, hit)
 					require.NotEmpty(t, lost)
 					for key := range lost {
 						givenUp[key] = true
@@ -149,16 +156,11 @@ func TestRejoinOutlastsAPowerCutAtAnyMoment(t *testing.T) {
 			site.fillRows("")
 			site.ship(10, "Riga", false)
 			require.NoError(t, primary.put(fmt.Sprint("round ", round)))
-			givenUp := site.rejoinThrough(standbyURL, func() {
-				time.Sleep(time.Duration(round) * 20 * time.Millisecond)
-				status, err := site.db.Standby(site.within(10 * time.Millisecond))
-				over = err == nil && status.State == "following"
-				site.powerCut()
-			})
+			var givenUp map[string]bool
+			givenUp, over = site.rejoinThrough(standbyURL, time.Duration(round)*20*time.Millisecond, stage.powerCut)
 			require.Len(t, givenUp, 610)
 			site.requireFollows(primary, standbyURL, since)
 			require.Less(t, round, 100)
-			t.Logf("round %d", round)
 		}
 		require.NoError(t, site.awaitHealth())
 	})

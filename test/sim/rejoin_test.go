@@ -131,10 +131,9 @@ func TestOldPrimaryGivesUpItsLastWritesForGood(t *testing.T) {
 		lost := primary.fillRows("")
 		_, cursor, err := primary.db.AsOf(lost).WithCursor(ctx, everything)
 		require.NoError(t, err)
-		var shipped []byte
-		for row := range shipments(1, "") {
-			shipped = row.Key
-		}
+		riga, err := allRows(primary.db.Scan(ctx, prefixOf(byDepot)))
+		require.NoError(t, err)
+		shipped := riga[0].Key
 		for range 3 {
 			require.Zero(t, primary.countAt("Oslo"))
 			require.NoError(t, errorOf(primary.db.Get(ctx, shipped)))
@@ -249,7 +248,9 @@ func TestFencedPrimaryKeepsTheSharedTimeAndReadsNoFullBackup(t *testing.T) {
 		site.follow()
 		shared := site.promote(switching)
 		primary.link(waybill.BackupOptions{})
+		time.Sleep(10 * time.Second)
 		primary.set("history", "5s")
+		time.Sleep(time.Minute) // A collector goes by the settings that it has read for so long.
 		require.NoError(t, await(func() error {
 			if _, err := primary.db.AsOf(past).Get(primary.within(patience), []byte("r/000")); !errors.Is(err, waybill.ErrNotCovered) {
 				return errors.New("no history has been collected")
@@ -275,5 +276,73 @@ func TestFencedPrimaryKeepsTheSharedTimeAndReadsNoFullBackup(t *testing.T) {
 		primary.awaitApplied(first.End)
 		require.Equal(t, site.fingerprint(0), primary.fingerprint(0))
 		require.False(t, readFull.Load())
+	})
+}
+
+// N6.
+func TestRejoinKeepsTheIndexesThatWereWhole(t *testing.T) {
+	onTwoSites(t, func(a, b stage) {
+		late := waybill.Index{Name: "late", Prefix: byDepot.Prefix, Fields: []string{"depot"}}
+		jobOf := func(s stage) waybill.Job {
+			indexes, err := s.db.Indexes(s.within(patience))
+			require.NoError(t, err)
+			job, err := s.db.Job(s.within(patience), indexes[0].Job)
+			require.NoError(t, err)
+			return job
+		}
+		requireAt := func(s stage, x waybill.Index, depot string, want int) {
+			t.Helper()
+			var found []string
+			require.NoError(t, await(func() (err error) {
+				found, err = s.lookUp(search{index: x, equals: []any{depot}})
+				return err
+			}))
+			require.Len(t, found, want, "%s in %s", depot, x.Name)
+		}
+		a.createIndex(byDepot)
+		a.ship(300, "Oslo", false)
+		first := a.link(waybill.BackupOptions{})
+		b.follow()
+		b.awaitApplied(first.End)
+		requireAt(b, byDepot, "Oslo", 300)
+
+		for _, depot := range []string{"Bonn", "Graz"} {
+			b.promote(waybill.PromoteOptions{Mode: waybill.Drill})
+			require.NoError(t, await(func() error { return errorOf(b.db.CheckIndex(b.within(patience), byDepot.Name)) }))
+			b.ship(200, "Riga", false)
+			time.Sleep(time.Second)
+			for range 6 { // Each node learns that the index is whole, and sweeps what it meets.
+				requireAt(b, byDepot, "Oslo", 100)
+				time.Sleep(time.Second)
+			}
+			if depot == "Bonn" {
+				b.createIndex(late)
+				a.createIndex(late)
+			}
+			a.ship(50, depot, false)
+			end := a.link(waybill.BackupOptions{}).End
+			b.rejoin(standbyURL)
+			b.awaitApplied(end)
+			for _, x := range []waybill.Index{byDepot, late} {
+				requireAt(b, x, depot, 50)
+				requireAt(b, x, "Oslo", 250)
+				requireAt(b, x, "Riga", 0)
+			}
+			require.Contains(t, jobOf(b).Description, "after a rejoin")
+			a.ship(50, "Oslo", false)
+			b.awaitApplied(a.link(waybill.BackupOptions{}).End)
+		}
+
+		b.promote(switching)
+		b.ship(10, "Kiel", false)
+		end := b.linkAt(secondURL).End
+		a.rejoin(secondURL)
+		a.awaitApplied(end)
+		requireAt(a, byDepot, "Kiel", 10)
+		require.Contains(t, jobOf(a).Description, "after a rejoin")
+		a.promote(switching)
+		a.ship(5, "Lund", false)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, [2]int{300, 300}, [2]int{a.requireExact(byDepot), a.requireExact(late)})
 	})
 }

@@ -72,7 +72,10 @@ func (r *run) draft(ctx context.Context, catalog chain.Part, now hlc.Timestamp) 
 	if draft.Format, err = r.format(ctx); err != nil {
 		return err
 	}
-	draft.OwnFrom, draft.Origin = new(r.ownFrom), r.origin()
+	if draft.Origin, err = r.origin(ctx); err != nil {
+		return err
+	}
+	draft.OwnFrom = new(r.ownFrom)
 	draft.Job, draft.End, draft.Witnessed = r.handle.ID(), 0, true
 	r.saved.Draft, r.saved.Prefix = draft, uniqueName(chain.DataPrefix(draft.Job))
 	// A full link holds history before it asks how much there is (B8).

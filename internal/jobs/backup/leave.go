@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -62,13 +63,17 @@ func (r *run) checkNotLeft(catalog chain.Part) error {
 }
 
 // origin returns nil unless the cluster's old primary may rejoin it.
-func (r *run) origin() *chainpb.Origin {
+func (r *run) origin(ctx context.Context) (*chainpb.Origin, error) {
 	place := r.standby.GetPlace()
 	if r.standby.GetPromoted() == 0 || r.standby.Obeyed.GetMode() == api.PromoteStandbyRequest_DRILL || place.GetPrimaryUrl() == "" ||
 		len(chainpb.Set(place.Scope).Gaps(keys.BackedUp)) > 0 {
-		return nil
+		return nil, nil
 	}
-	return &chainpb.Origin{AsOf: r.standby.Promoted, Cluster: place.Cluster, Url: place.PrimaryUrl, Link: place.Reached.Hash, End: place.Reached.End}
+	// An earlier node that came to run the job would stop at a link that opens at the promotion.
+	if has, err := r.Has(ctx, protocol.Fences); !has {
+		return nil, err
+	}
+	return &chainpb.Origin{AsOf: r.standby.Promoted, Cluster: place.Cluster, Url: place.PrimaryUrl, Link: place.Reached.Hash, End: place.Reached.End}, nil
 }
 
 // opensAtPromotion reports whether a URL's first link has only the state that the cluster took over. The old primary has that, so it

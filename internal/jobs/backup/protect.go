@@ -72,9 +72,9 @@ func newHolds(running []*wire.JobRecord, chains map[string]*wire.Protection, now
 	return holds, nil
 }
 
-// From adds the state of all keys at a time, and every version since.
+// From adds the state of all keys and their entries at a time, and every version since.
 func (holds Holds) From(at hlc.Timestamp) Holds {
-	return append(holds, hold{span.Set{keys.BackedUp}, at})
+	return append(holds, hold{span.Set{keys.Entries, keys.BackedUp}, at})
 }
 
 // Limit returns how far the oldest readable time of s may rise, which is wanted at most.

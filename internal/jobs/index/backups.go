@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -96,18 +97,26 @@ func (s *Service) Mirror(ctx context.Context, listed []*chainpb.IndexDefinition,
 		return err
 	}
 	for _, r := range t.records {
-		if r.Source != 0 && r.WholeFrom == 0 && !slices.ContainsFunc(listed, func(x *chainpb.IndexDefinition) bool { return x.Id == r.Source }) {
+		if r.Source|r.KeptBy != 0 && r.WholeFrom == 0 && !slices.ContainsFunc(listed, func(x *chainpb.IndexDefinition) bool { return standsFor(r, x) }) {
 			if _, err := s.startDrop(ctx, api.NewJobID(), r); err != nil {
 				return err
 			}
 		}
 	}
 	for _, x := range listed {
-		if x.Id != 0 && !slices.ContainsFunc(t.records, func(r *wire.IndexRecord) bool { return r.Source == x.Id }) {
+		if x.Id != 0 && !slices.ContainsFunc(t.records, func(r *wire.IndexRecord) bool { return standsFor(r, x) }) {
 			if _, err := s.createListed(ctx, api.NewJobID(), x, &wire.IndexRecord{Source: x.Id, SourceWhole: end}); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// standsFor reports whether a standby's index is its copy of one that a link lists.
+func standsFor(r *wire.IndexRecord, x *chainpb.IndexDefinition) bool {
+	if r.KeptBy == 0 {
+		return r.Source == x.Id
+	}
+	return r.Index.Name == x.Name && bytes.Equal(r.Index.Prefix, x.Prefix) && slices.Equal(r.Index.Fields, x.Fields)
 }

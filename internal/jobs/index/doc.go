@@ -18,7 +18,8 @@
 //     its entry again.
 //   - N5: After lost history an index is replaced by a new one, and rows that went back show only once the old one has
 //     ended.
-//   - N6: A standby deletes no entry, and looks up only at times whose versions all have theirs.
+//   - N6: A standby deletes no entry, and looks up only at times whose versions all have theirs. A rejoin
+//     closes an index before rows go back, and gives it the entries that were deleted since.
 //
 // Writes (N1). A holder's refusal names the index. The node then adds the entries and sends the commit again, and keeps
 // the definition until the table lacks it. An import learns its indexes in the same way as it begins, and stages their

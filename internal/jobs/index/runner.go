@@ -46,7 +46,7 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	}
 	result := &api.IndexResult{}
 	if err == nil && spec.Create != nil {
-		result.Rows, err = r.create(ctx, h, spec.Create)
+		result.Rows, err = r.create(ctx, h, spec.Create, spec.KeptSince)
 	}
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 }
 
 // create marks the rows' ranges, gives the rows that are there their entries, and only then lets lookups in.
-func (r runner) create(ctx context.Context, h *job.Handle, x *wire.Index) (rows uint64, err error) {
+func (r runner) create(ctx context.Context, h *job.Handle, x *wire.Index, keptSince hlc.Timestamp) (rows uint64, err error) {
 	f := &backfill{Service: r.Service, job: h, index: x, saved: &wire.IndexCheckpoint{Version: checkpointVersion, Key: x.Rows().Start}}
 	steps := []func(context.Context) error{f.load, f.mark, f.awaitStandby, f.fill, f.follow, f.open}
 	if h.Checkpoint() != nil {
@@ -83,6 +83,9 @@ func (r runner) create(ctx context.Context, h *job.Handle, x *wire.Index) (rows 
 			return 0, err
 		}
 		steps = slices.Delete(steps, 1, 3)
+	} else if keptSince != 0 {
+		f.saved.Since, f.saved.Read = keptSince, keptSince
+		steps = slices.Replace(steps, 1, 3, f.revive)
 	}
 	for _, step := range steps {
 		if err := persistence.Do(ctx, passing, func() error { return step(ctx) }); err != nil {
@@ -102,9 +105,12 @@ func (s *Service) stored(ctx context.Context, x *wire.Index) (record *wire.Index
 }
 
 // edit changes an index's record, unless that says that it is whole.
-func (s *Service) edit(ctx context.Context, x *wire.Index, change func(*wire.IndexRecord)) (hlc.Timestamp, error) {
-	return s.DB.Update(ctx, func(tx *kv.Tx) error {
+func (f *backfill) edit(ctx context.Context, x *wire.Index, change func(*wire.IndexRecord)) (hlc.Timestamp, error) {
+	return f.DB.Update(ctx, func(tx *kv.Tx) error {
 		record, err := read(tx, x)
+		if err == nil && record.Job != f.job.ID() {
+			err = api.Errorf(api.Code_ABORTED, "the index %q has been given to job %d", x.Name, record.Job)
+		}
 		if err != nil || record.WholeFrom != 0 {
 			return err
 		}
@@ -145,7 +151,11 @@ func (f *backfill) open(ctx context.Context) error {
 	// A range may have been opened before, at an earlier time, but none at a later one than it answers.
 	from, err := f.step(ctx, f.index.Entries(), wire.IndexStep_OPEN, f.index, max(f.saved.Read, f.saved.Written, alive))
 	if err == nil {
-		_, err = f.edit(ctx, f.index, func(record *wire.IndexRecord) { record.WholeFrom, record.Mirror = from, nil })
+		_, err = f.edit(ctx, f.index, func(record *wire.IndexRecord) {
+			if record.WholeFrom, record.Mirror = from, nil; f.saved.Since != 0 {
+				record.MirroredFrom = max(f.saved.Read, f.sourceWhole)
+			}
+		})
 	}
 	return err
 }

@@ -104,14 +104,19 @@ func (f *backfill) catchUp(ctx context.Context, until hlc.Timestamp, standby boo
 }
 
 func (f *backfill) putChanges(ctx context.Context, until hlc.Timestamp) error {
+	return f.putFor(ctx, f.index.Rows(), until, func(v rows.Entry) ([]byte, error) { return indexing.Append(nil, f.index, v.Key, v.Value) })
+}
+
+// putFor puts the entry, unless that is nil, for each of a span's versions that has yet to be followed, up to a time.
+func (f *backfill) putFor(ctx context.Context, keys span.Span, until hlc.Timestamp, entryOf func(rows.Entry) ([]byte, error)) error {
 	var entries [][]byte
-	err := f.DB.Router().Each(ctx, f.index.Rows(), 1, func(span.Span) *wire.Request {
+	err := f.DB.Router().Each(ctx, keys, 1, func(span.Span) *wire.Request {
 		return &wire.Request{Export: &wire.Export{Start: f.saved.Since, End: until}}
 	}, func(_ span.Span, page *wire.Response) error {
 		for version, err := range rows.All(page.Block) {
 			var entry []byte
 			if err == nil {
-				entry, err = indexing.Append(nil, f.index, version.Key, version.Value)
+				entry, err = entryOf(version)
 			}
 			if err != nil {
 				return err

@@ -89,7 +89,7 @@ func (s *Service) putNew(tx *kv.Tx, record *wire.IndexRecord) error {
 	}
 	x := record.Index.CloneVT()
 	x.Created = tx.ReadTimestamp()
-	return systable.Put(tx, recordKey(x.Name), &wire.IndexRecord{Version: recordVersion, Index: x, Job: x.Id, Source: record.Source, SourceWhole: record.SourceWhole})
+	return systable.Put(tx, recordKey(x.Name), &wire.IndexRecord{Version: recordVersion, Index: x, Job: x.Id, Source: record.Source, SourceWhole: record.SourceWhole, KeptBy: record.KeptBy})
 }
 
 func remove(tx *kv.Tx, x *wire.Index) error {

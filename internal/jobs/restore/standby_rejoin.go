@@ -103,10 +103,11 @@ func (s *standby) giveUp(ctx context.Context) error {
 	at := s.saved.Standby
 	given := at.GivingUp
 	for _, step := range []func() error{
-		func() error { return s.Indexes.DropAll(ctx) },
+		func() error { return s.Indexes.Suspend(ctx, s.handle.ID(), given.Shared) },
 		func() error {
 			return s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_GIVE_UP, Timestamp: given.Shared, Stopped: given.Stopped})
 		},
+		func() error { return s.Indexes.Resume(ctx, s.handle.ID(), given.Shared) },
 		func() error { return s.Protocol.GiveUp(ctx, given.Shared, given.Until) },
 		func() error { return s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_REJOIN}) },
 		func() error { return s.LeaveBackups(ctx) },

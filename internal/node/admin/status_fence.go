@@ -22,6 +22,7 @@ func (f findings) judgeStop(r report) {
 			word.Standby, hlc.Format(word.End))
 	default:
 		r.problem("This cluster is fenced, and takes no writes. Its standby, cluster %.16q, was promoted as of %s. Reads here show writes "+
-			"that it lacks, which 'waybill changes --since %d --unproven' lists, and none of its own.", word.Standby, hlc.Format(word.End), word.End)
+			"that it lacks, which 'waybill changes --since %d --unproven' lists, and none of its own. "+
+			"To make it that one's standby, see 'waybill standby start --help'.", word.Standby, hlc.Format(word.End), word.End)
 	}
 }

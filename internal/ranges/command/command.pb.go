@@ -393,7 +393,9 @@ type IndexState struct {
 	// In a range of entries: when lookups ended for good.
 	Ended uint64 `protobuf:"fixed64,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	// In a range of rows: its disks were put back, so a row may have a value again whose entry is gone.
-	WentBack      bool `protobuf:"varint,5,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	WentBack bool `protobuf:"varint,5,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// In a range of entries: a whole_from up to this time no longer counts.
+	Closed        uint64 `protobuf:"fixed64,6,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +463,13 @@ func (x *IndexState) GetWentBack() bool {
 		return x.WentBack
 	}
 	return false
+}
+
+func (x *IndexState) GetClosed() uint64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
 }
 
 // Shared says which keys another cluster has too. It may still run, and give timestamps for them.
@@ -2104,7 +2113,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"read_empty\x188 \x03(\x06R\treadEmpty\x12\x18\n" +
 	"\astopped\x18< \x01(\x06R\astopped\x12+\n" +
 	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x125\n" +
-	"\aindexes\x18K \x03(\v2\x1b.waybill.command.IndexStateR\aindexes\"\xa1\x01\n" +
+	"\aindexes\x18K \x03(\v2\x1b.waybill.command.IndexStateR\aindexes\"\xb9\x01\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\x05index\x18\x01 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12\x16\n" +
@@ -2112,7 +2121,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
 	"whole_from\x18\x03 \x01(\x06R\twholeFrom\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\x06R\x05ended\x12\x1b\n" +
-	"\twent_back\x18\x05 \x01(\bR\bwentBack\"Z\n" +
+	"\twent_back\x18\x05 \x01(\bR\bwentBack\x12\x16\n" +
+	"\x06closed\x18\x06 \x01(\x06R\x06closed\"Z\n" +
 	"\x06Shared\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +

@@ -131,6 +131,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.WholeFrom = m.WholeFrom
 	r.Ended = m.Ended
 	r.WentBack = m.WentBack
+	r.Closed = m.Closed
 	if rhs := m.Index; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wire.Index }); ok {
 			r.Index = vtpb.CloneVT()
@@ -1106,6 +1107,12 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Closed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Closed))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.WentBack {
 		i--
@@ -3033,6 +3040,9 @@ func (m *IndexState) SizeVT() (n int) {
 	if m.WentBack {
 		n += 2
 	}
+	if m.Closed != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4493,6 +4503,16 @@ func (m *IndexState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WentBack = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			m.Closed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Closed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8879,6 +8899,16 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WentBack = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			m.Closed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Closed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,7 +63,7 @@ func (s *State) absorbIndexes(right *State) {
 			s.Indexes = append(s.Indexes, theirs.CloneVT())
 		} else {
 			ours.Marked, ours.WholeFrom, ours.Ended = max(ours.Marked, theirs.Marked), max(ours.WholeFrom, theirs.WholeFrom), cmp.Or(ours.Ended, theirs.Ended)
-			ours.WentBack = ours.WentBack || theirs.WentBack
+			ours.WentBack, ours.Closed = ours.WentBack || theirs.WentBack, max(ours.Closed, theirs.Closed)
 		}
 	}
 }

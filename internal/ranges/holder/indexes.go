@@ -92,7 +92,7 @@ func (h *core) checkLookups(reads []*wire.Span, at hlc.Timestamp) error {
 func (h *core) checkWhole(entry []byte, at hlc.Timestamp) error {
 	_, id, _ := keys.CutIndex(entry)
 	switch x := h.state.Index(id); {
-	case x.GetWholeFrom() == 0 || x.Ended != 0:
+	case x.GetWholeFrom() == 0 || x.Ended != 0, x.WholeFrom <= x.Closed:
 		return api.Errorf(api.Code_REFUSED, "the index has been dropped, or is being filled")
 	case h.state.LostUntil >= x.Index.Created:
 		return api.Errorf(api.Code_REFUSED, "the index %q may have lost entries, and will be filled again", x.Index.Name)
@@ -122,10 +122,12 @@ func (h *importer) indexStep(c *Call, now hlc.Timestamp) verdict {
 			return refuse(api.Errorf(api.Code_SPAN_BUSY, "waiting for job %d", imp.Id))
 		}
 	// A range forgets an end that has left its history, so an OPEN from before then may come after one.
-	case step.Step == wire.IndexStep_OPEN && (x.GetEnded() != 0 || x == nil && step.Timestamp < h.state.Oldest):
+	case step.Step == wire.IndexStep_OPEN && (x.GetEnded() != 0 || step.Timestamp <= x.GetClosed() || x == nil && step.Timestamp < h.state.Oldest):
 		return refuse(api.Errorf(api.Code_CONFLICT, "the index %q may have been dropped", step.Index.Name))
-	case step.Step == wire.IndexStep_OPEN && x == nil:
+	case step.Step == wire.IndexStep_OPEN && x.GetWholeFrom() <= x.GetClosed():
 		return change(func(x *command.IndexState) { x.WholeFrom = step.Timestamp })
+	case step.Step == wire.IndexStep_CLOSE && x.GetClosed() < step.Timestamp:
+		return change(func(x *command.IndexState) { x.Closed = step.Timestamp })
 	case step.Step == wire.IndexStep_END && x.GetEnded() == 0:
 		return change(func(x *command.IndexState) { x.Ended = ts })
 	case step.Step == wire.IndexStep_UNMARK && x != nil:
