@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -161,6 +162,10 @@ func TestRecoveryOutlivesCrashesAndRivals(t *testing.T) {
 			s.write(halved)
 			s.deal([]string{"s/m", "t/m"})
 		})
+		early := s.dice.oneIn(2)
+		if early {
+			s.emptyDisks(lostPair...)
+		}
 		for range 3 {
 			victim := s.node(oneOf(s.dice, 1, 3, 4, 4))
 			calls := []func() error{aside(func() error { return errorOf(s.tryRecovery()) }), aside(func() error {
@@ -182,7 +187,9 @@ func TestRecoveryOutlivesCrashesAndRivals(t *testing.T) {
 		recovery := s.recoverPair()
 		require.Subset(t, startsOf(recovery), []string{"s", "t"})
 		require.ErrorIs(t, errorOf(s.db.Exec(s.within(patience), halved)), waybill.ErrTooOld)
-		s.emptyDisks(lostPair...)
+		if !early {
+			s.emptyDisks(lostPair...)
+		}
 		s.requireServed("s/later")
 		for key, want := range map[string]string{"s/kept": "v", "s/z": "v", "t/kept": "v", "a/half": "1", "s/half": ""} {
 			require.Equal(t, want, s.valueOf(key), key)
@@ -238,5 +245,44 @@ func TestRecoveryBringsBackEmptyCutAndWideRanges(t *testing.T) {
 		for _, key := range []string{"e/1", "s/1", "s/y", "s/z", "w/1", "w/2"} {
 			require.Equal(t, "v", s.valueOf(key), key)
 		}
+	})
+}
+
+// No lost node comes back. The power fails while the recovered ranges have one replica each, and an import is running at the second loss.
+func TestRecoveryIsFollowedByRepairAndByAnother(t *testing.T) {
+	onPreparedStage(t, 7, func(s stage) { s.limits.NoLevelling, s.bare = true, true }, func(s stage) {
+		s.deal([]string{"a", "b", "c", "s", "t", "u"})
+		s.placeForLoss(false)
+		s.written("s/first")
+		s.loseAfter(func() {})
+		s.recoverPair()
+		s.machines = slices.Delete(slices.Clone(s.machines), 4, 6)
+		s.powerCut()
+		require.NoError(t, await(func() error {
+			if status := s.status(); status.UnderReplicatedRanges+status.UnavailableRanges > 0 {
+				return fmt.Errorf("%q", status.Problems)
+			}
+			return nil
+		}))
+		for _, node := range lostPair {
+			require.NoError(t, s.db.Decommission(s.within(patience), node, func(string) {}))
+		}
+		s.requireServed("s/second")
+
+		s.place(func(*wire.Descriptor) []wire.StoreID { return []wire.StoreID{2, 3, 4} })
+		time.Sleep(time.Second)
+		s.set("import_rate", "64KiB")
+		imported := aside(func() error {
+			return errorOf(s.db.ImportRows(s.within(3*patience), shipments(9000, "Oslo"), waybill.ImportOptions{}))
+		})
+		s.runningJob(anyJob)
+		s.node(3).crash()
+		s.node(4).crash()
+		time.Sleep(8 * time.Second)
+		recovery, err := s.db.Recover(s.within(patience), []int{3, 4}, waybill.RecoverOptions{KeepPartial: true})
+		require.NoError(t, err)
+		require.True(t, recovery.Done && recovery.Ranges[0].System)
+		require.Error(t, imported(), "its abort may have been lost")
+		require.EqualValues(t, 2, s.countRows("s/"))
 	})
 }

@@ -242,7 +242,7 @@ func TestRecoveryIsRefusedUnlessExactlyTheLostNodesAreSilent(t *testing.T) {
 		require.Empty(t, alone.Ranges)
 		s.node(5).crash()
 		time.Sleep(8 * time.Second)
-		refused("node 6 has not taken the step", 5)
+		refused("node 6 has not taken", 5)
 		s.node(2).crash()
 		time.Sleep(8 * time.Second)
 		refused("half of the members", 2, 5, 6)

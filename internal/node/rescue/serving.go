@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 	"github.com/tallowmere/waybill/internal/ranges/store"
@@ -204,19 +205,17 @@ func Begun(surveys []*Survey) uint64 {
 	return 0
 }
 
-// LastReport returns that of the last recovery, so that a repeat of its command tells what it gave up. It is empty unless all of some nodes are given up.
-func LastReport(surveys []*Survey, lost []uint32) *api.Recovery {
+// LastReport returns that of the last recovery, so that a repeat of its command tells what it gave up. It is empty unless some stores have all been given up.
+func LastReport(surveys []*Survey, lost []wire.StoreID) *api.Recovery {
 	p := &Plan{surveys: map[wire.StoreID]*Survey{}}
 	for _, s := range surveys {
 		p.surveys[s.Store] = s
 		p.following = p.following || s.Standby.Follows()
 	}
 	last := p.lastOrder()
-	remains := func(node uint32) bool {
-		return !slices.ContainsFunc(last.GivenUp, func(store wire.StoreID) bool { return wire.NodeOf(store) == node })
-	}
+	remains := func(store wire.StoreID) bool { return !member.Among(last.GivenUp, store) }
 	i := slices.IndexFunc(surveys, func(s *Survey) bool { return s.Order != nil && s.Order.Plan == last.Plan })
-	if i < 0 || slices.ContainsFunc(lost, remains) {
+	if i < 0 || len(lost) == 0 || slices.ContainsFunc(lost, remains) {
 		return &api.Recovery{}
 	}
 	p.takeOn(surveys[i].Loss)

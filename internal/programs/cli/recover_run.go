@@ -56,6 +56,8 @@ func (a *app) explainRecovery(r *waybill.Recovery) {
 		a.logf("no transaction after %s is in doubt", showTime(waybill.Timestamp(r.DoubtUntil)))
 	}
 	switch {
+	case len(r.Ranges) == 0 && r.Done:
+		a.logf("these nodes are given up, and no range has needed a recovery after all")
 	case len(r.Ranges) == 0:
 		a.logf("no range needs a recovery without these nodes, so nothing was changed: replace them, or see 'waybill node decommission --help'")
 	case r.Done:

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,7 +55,7 @@ func (c *Coordinator) Recover(ctx context.Context, req *api.RecoverRequest) (*ap
 	}
 	unfinished := func(s *rescue.Survey) bool { return s.Running.Pending != 0 || s.Order != nil && s.Order.Done == 0 }
 	if len(plan.Changes) == 0 && (!req.KeepPartial || !slices.ContainsFunc(surveys, unfinished)) {
-		return rescue.LastReport(surveys, req.Lost), nil
+		return rescue.LastReport(surveys, r.named), nil
 	} else if !req.KeepPartial {
 		return plan.Report(), nil
 	}
@@ -84,6 +85,8 @@ type run struct {
 	lost      []uint32
 	toGiveUp  []wire.StoreID
 	survivors []wire.StoreID
+	// named are the stores that the operator means.
+	named []wire.StoreID
 }
 
 // findMembers counts a node that an earlier call has given up as lost until it has rejoined, and then as a survivor, whether or not it is named.
@@ -99,6 +102,7 @@ func (r *run) findMembers() error {
 	for _, m := range r.Members.Members() {
 		node := wire.NodeOf(m.Store)
 		named, before := slices.Contains(r.req.Lost, node), wire.NewStoreID(node, max(wire.LifeOf(m.Store), 1)-1)
+		meant := before
 		switch followsLost := before != m.Store && member.Among(r.Members.GivenUp(), before); {
 		case followsLost && member.Unborn(m):
 			r.lost, r.toGiveUp = append(r.lost, node), append(r.toGiveUp, before)
@@ -107,7 +111,10 @@ func (r *run) findMembers() error {
 		case r.Members.Live(m.Store):
 			return api.Errorf(api.Code_REFUSED, "node %d is not lost: it has been heard from within the last seconds", node)
 		default:
-			r.lost, r.toGiveUp = append(r.lost, node), append(r.toGiveUp, m.Store)
+			r.lost, r.toGiveUp, meant = append(r.lost, node), append(r.toGiveUp, m.Store), m.Store
+		}
+		if named {
+			r.named = append(r.named, meant)
 		}
 	}
 	return nil
@@ -117,7 +124,7 @@ func (r *run) findMembers() error {
 func (r *run) preview(ctx context.Context) (plan *rescue.Plan, surveys []*rescue.Survey, err error) {
 	for range planTries {
 		if surveys, _, err = r.survey(ctx, wire.RecoveryStep_SURVEY, surveyTime); err != nil {
-			return nil, nil, fmt.Errorf("%w. Every node that is not lost must be running", err)
+			return nil, nil, fmt.Errorf("%w. Start that node or, if its data is gone for good, name it in --lost too", err)
 		}
 		if plan, err = r.plan(surveys); err == nil || !pace.Sleep(ctx, planPause) {
 			break
@@ -171,7 +178,9 @@ func (r *run) recover(ctx context.Context, foreseen *rescue.Plan) (_ *api.Recove
 	if err != nil {
 		return nil, err
 	}
-	return rescue.LastReport(surveys, r.req.Lost), nil
+	report := rescue.LastReport(surveys, r.named)
+	report.Done = true // With no range in it, the nodes have been given up all the same.
+	return report, nil
 }
 
 // giveUpLost returns once the lost nodes serve nothing, even if they are only cut off (R21).
@@ -251,7 +260,7 @@ func (r *run) step(ctx context.Context, common *wire.RecoveryStep, within time.D
 			}
 			if answers[i] == nil {
 				failure := api.AsError(cmp.Or(err, limited.Err()))
-				return api.Errorf(failure.Code, "node %d has not taken the step %s: %s", wire.NodeOf(store), step.Kind, failure.Message)
+				return api.Errorf(failure.Code, "node %d has not taken the recovery's step %q: %s", wire.NodeOf(store), strings.ToLower(step.Kind.String()), failure.Message)
 			}
 			return nil
 		})

@@ -26,6 +26,9 @@ func (s *Survivor) Step(ctx context.Context, step *wire.RecoveryStep) (*wire.Rec
 	if step.Cluster != s.Members.Cluster() || step.Store != s.Members.Self() {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "another store runs at that address")
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.open, cancel)()
 	switch step.Kind {
 	case wire.RecoveryStep_SURVEY:
 	case wire.RecoveryStep_AWAIT:

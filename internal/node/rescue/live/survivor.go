@@ -67,6 +67,9 @@ type Survivor struct {
 	pending atomic.Pointer[share.Share]
 	// prepared is signalled when it gets one.
 	prepared chan struct{}
+	// open ends when the node stops, and with it any step.
+	open  context.Context
+	close context.CancelFunc
 
 	// turn is held by each step, and guards the rest.
 	turn     chan struct{}
@@ -84,6 +87,7 @@ type Survivor struct {
 // Open reads what an earlier run has left. It finishes a share that was begun, so the store must not run yet.
 func Open(ctx context.Context, cfg Config) (_ *Survivor, err error) {
 	s := &Survivor{Config: cfg, turn: make(chan struct{}, 1), prepared: make(chan struct{}, 1)}
+	s.open, s.close = context.WithCancel(context.Background())
 	if s.lost, err = loadLost(cfg.Store); err != nil {
 		return nil, err
 	}
@@ -120,7 +124,10 @@ func (s *Survivor) Attach(ctx context.Context, replicas *store.Store) (err error
 func (s *Survivor) Serve(node Node) func(context.Context) {
 	s.node = node
 	return func(ctx context.Context) {
-		defer func() { s.turn <- struct{}{} }()
+		defer func() {
+			s.close()
+			s.turn <- struct{}{}
+		}()
 		for ctx.Err() == nil {
 			if s.pending.Load() == nil {
 				select {
