@@ -33,7 +33,7 @@ type RecoverOptions struct {
 // Recover brings back the ranges that cannot serve without some nodes whose data is gone for good, while all others go on serving.
 // A write that only those nodes had is lost, even if it was acknowledged. All other nodes must be running, and be most of the members.
 //
-// It takes 20 to 40 s. After [ErrOutcomeUnknown], call it again. A call after its end changes nothing, and gives the same report.
+// It takes 20 s or more. After [ErrOutcomeUnknown], call it again. A call after its end changes nothing, and gives the same report.
 func (db *DB) Recover(ctx context.Context, lost []int, o RecoverOptions) (recovery *Recovery, _ error) {
 	req := &api.RecoverRequest{AllowRepeats: o.AllowRepeats, OddRows: o.OddRows}
 	for _, node := range lost {

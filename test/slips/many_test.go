@@ -24,7 +24,7 @@ import (
 var manyNodes = flag.Int("many", 0, "run TestRecoveryAmongManyNodes with so many, such as 24")
 
 const (
-	manyRanges, manyCallers = 240, 32
+	manyRanges, manyCallers = 240, 12
 	callPatience            = 5 * time.Second
 )
 

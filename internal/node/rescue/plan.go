@@ -240,6 +240,12 @@ func (p *Plan) rootOf(r *Replica) *Replica {
 // pick makes changes of the pieces that cannot serve as they are. A change replays or removes some replicas, so
 // the ranges that count on those must change too. It also forgets a merge, so nothing would thaw its neighbour.
 func (p *Plan) pick(pieces []Change) {
+	byRange := map[uint64][]*Replica{}
+	for _, store := range p.stores() {
+		for _, r := range p.surveys[store].Replicas {
+			byRange[r.Range().Id] = append(byRange[r.Range().Id], r)
+		}
+	}
 	for more := true; more; {
 		more = false
 		pieces = slices.DeleteFunc(slices.Clone(pieces), func(c Change) bool {
@@ -247,11 +253,9 @@ func (p *Plan) pick(pieces []Change) {
 			if !c.cut && !stranded && p.canServe(c.From) && !slices.ContainsFunc(p.spent, c.From.countsOn) {
 				return false
 			}
-			for _, store := range p.stores() {
-				for _, r := range p.surveys[store].Replicas {
-					if r == c.From || p.isBest(c.From) && r.Range().Id == c.ID {
-						p.spend(p.rootOf(r))
-					}
+			for _, r := range byRange[c.ID] {
+				if r == c.From || p.isBest(c.From) {
+					p.spend(p.rootOf(r))
 				}
 			}
 			if c.cut {

@@ -106,12 +106,14 @@ func (p *Plan) unserved(pieces []Change) []Change {
 
 // checkServedAreSpared refuses to change a replica that a served range counts on, as one that has yet to apply a split may be.
 func (p *Plan) checkServedAreSpared() error {
+	served := map[uint64]*wire.Descriptor{}
 	for _, server := range p.servers() {
-		for _, r := range p.spent {
-			if d := server.Range(); d.Id == r.Range().Id && d.ReplicaOn(r.Store) != nil {
-				return refuse("range %d is served, but its replica on node %d has yet to catch up, and the recovery needs that: "+
-					"try again or, if this lasts, stop all nodes and use 'waybill recover apply'", d.Id, wire.NodeOf(r.Store))
-			}
+		served[server.Range().Id] = server.Range()
+	}
+	for _, r := range p.spent {
+		if d := served[r.Range().Id]; d != nil && d.ReplicaOn(r.Store) != nil {
+			return refuse("range %d is served, but its replica on node %d has yet to catch up, and the recovery needs that: "+
+				"try again or, if this lasts, stop all nodes and use 'waybill recover apply'", d.Id, wire.NodeOf(r.Store))
 		}
 	}
 	return nil

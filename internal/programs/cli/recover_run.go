@@ -17,7 +17,7 @@ func recoverRunCommand(a *app) *cobra.Command {
 With --yes and --keep-partial, give those nodes up for good, and bring the ranges back. All other ranges
 serve meanwhile. Transactions from the last moments before the loss may then show in part.
 
-All other nodes must be running, and be more than half of the members. It takes 20 to 40 s, since lost nodes
+All other nodes must be running, and be more than half of the members. It takes 20 s or more, since lost nodes
 that are only cut off must first stop serving. If it fails or is interrupted, repeat it.
 A repeat after its end changes nothing, and prints what was given up.`,
 		Example: "  waybill recover run --lost 7,12\n  waybill recover run --lost 7,12 --yes --keep-partial",
