@@ -6,8 +6,6 @@ package sheet
 
 import (
 	"encoding/binary"
-	"math/bits"
-	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/fingerprint"
@@ -110,96 +108,47 @@ func uvarint(data []byte, at int) (x uint64, next int) {
 	return 0, len(data) + 1
 }
 
-// longUvarint is uvarint for a number whose length no branch could guess, such as the distance between two commits.
-func longUvarint(data []byte, at int) (x uint64, next int) {
-	if at+8 > len(data) {
-		return uvarint(data, at)
-	}
-	x = binary.LittleEndian.Uint64(data[at:])
-	last := ^x & 0x8080808080808080
-	if last == 0 {
-		return uvarint(data, at)
-	}
-	x &= (last ^ (last - 1)) & 0x7f7f7f7f7f7f7f7f
-	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
-	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
-	return x&0x0fffffff | x>>32<<28, at + bits.TrailingZeros64(last)/8 + 1
-}
-
-// lengths reads the first three numbers of a head. Most take three or four bytes together.
-func lengths(heads []byte, at int) (shared, own, size uint64, next int) {
-	if at+4 <= len(heads) {
-		if x := uint64(binary.LittleEndian.Uint32(heads[at:])); x&0x80008080 == 0 && x&0x800000 != 0 {
-			return x & 0x7f, x >> 8 & 0x7f, x>>16&0x7f | x>>24<<7, at + 4
-		} else if x&0x808080 == 0 {
-			return x & 0x7f, x >> 8 & 0x7f, x >> 16 & 0x7f, at + 3
-		}
-	}
-	shared, at = uvarint(heads, at)
-	own, at = uvarint(heads, at)
-	size, at = uvarint(heads, at)
-	return shared, own, size, at
-}
-
-// A key of up to shortKey is spelled out by copies of that fixed size, which need no call.
-const shortKey = 32
-
-func copyShort(to, from []byte) {
-	const half = shortKey / 2
-	low, high := [half]byte(from), [half]byte(from[half:])
-	*(*[half]byte)(to), *(*[half]byte)(to[half:]) = low, high
-}
-
 func (s *Sheet) parse(heads []byte) (wellFormed bool) {
-	versions, keys := s.versions[:0], s.keys[:cap(s.keys)]
+	versions, keys := s.versions[:0], s.keys[:0]
 	s.Imports = s.Imports[:0]
 	var timestamp, newest, imported, live, liveBytes, otherBytes uint64
-	var key, keyEnd int // of the version before
+	var previous []byte
 	for at := 0; at < len(heads); {
 		var shared, own, size, distance uint64
-		shared, own, size, at = lengths(heads, at)
-		distance, at = longUvarint(heads, at)
+		shared, at = uvarint(heads, at)
+		own, at = uvarint(heads, at)
+		size, at = uvarint(heads, at)
+		distance, at = uvarint(heads, at)
 		if size&importFlag != 0 {
 			if imported, at = uvarint(heads, at); imported != 0 {
 				s.Imports = append(s.Imports, imported)
 			}
 		}
-		previous := uint64(keyEnd - key)
-		if at > len(heads) || own > uint64(len(heads)-at) || shared > previous || size>>flagBits > maxBytes || keyEnd > maxBytes {
+		if at > len(heads) || own > uint64(len(heads)-at) || shared > uint64(len(previous)) || size>>flagBits > maxBytes || len(keys) > maxBytes {
 			return false
 		}
-		before, deleted := timestamp, size&deletedFlag != 0
+		before := timestamp
 		timestamp += distance>>1 ^ -(distance & 1)
-		switch length := int(shared + own); {
-		case own == 0 && shared > 0 && shared == previous && timestamp < before:
-		case own > 0 && (shared == previous || heads[at] > keys[key+int(shared)]):
-			if need := keyEnd + length + shortKey; need > len(keys) {
-				keys = slices.Grow(keys, need-len(keys))
-				keys = keys[:cap(keys)]
-			}
-			if to := keys[keyEnd:]; length <= shortKey && at+shortKey <= len(heads) {
-				copyShort(to, keys[key:])
-				copyShort(to[shared:], heads[at:])
-			} else {
-				copy(to[copy(to, keys[key:key+int(shared)]):], heads[at:at+int(own)])
-			}
-			key, keyEnd, at = keyEnd, keyEnd+length, at+int(own)
+		v := version{timestamp: timestamp, imported: imported, shared: uint32(shared), deleted: size&deletedFlag != 0}
+		switch {
+		case own == 0 && shared > 0 && shared == uint64(len(previous)) && timestamp < before:
+			v.key, v.notLive = uint32(len(keys)-len(previous)), true
+		case own > 0 && (shared == uint64(len(previous)) || heads[at] > previous[shared]):
+			v.key, v.notLive = uint32(len(keys)), v.deleted
+			keys = append(append(keys, previous[:shared]...), heads[at:at+int(own)]...)
+			previous, at = keys[v.key:], at+int(own)
 		default:
 			return false
 		}
-		notLive, value := deleted || own == 0, liveBytes
-		if size >>= flagBits; notLive {
-			value, otherBytes = otherBytes, otherBytes+size
+		if v.notLive {
+			v.value, otherBytes = uint32(otherBytes), otherBytes+size>>flagBits
 		} else {
-			liveBytes, live = liveBytes+size, live+1
+			v.value, liveBytes, live = uint32(liveBytes), liveBytes+size>>flagBits, live+1
 		}
-		versions = append(versions, version{})
-		v := &versions[len(versions)-1] // Built in place, it is not read back before its stores have landed.
-		v.timestamp, v.imported, v.key, v.keyEnd, v.shared = timestamp, imported, uint32(key), uint32(keyEnd), uint32(shared)
-		v.value, v.valueEnd, v.deleted, v.notLive = uint32(value), uint32(value+size), deleted, notLive
-		newest = max(newest, timestamp)
+		v.keyEnd, v.valueEnd = uint32(len(keys)), v.value+uint32(size>>flagBits)
+		versions, newest = append(versions, v), max(newest, timestamp)
 	}
-	s.versions, s.keys, s.Newest, s.Sum.Rows = versions, keys[:keyEnd], newest, live
+	s.versions, s.keys, s.Newest, s.Sum.Rows = versions, keys, newest, live
 	return len(versions) > 0 && liveBytes == uint64(s.Live.Bytes) && otherBytes == uint64(s.other.Bytes)
 }
 
