@@ -26,8 +26,8 @@ var (
 const (
 	// parallelReads bounds the requests that one call has in flight.
 	parallelReads = 16
-	// parallelSmallReads is the same for manifests and markers, of which a chain has hundreds.
-	parallelSmallReads = 64
+	// parallelSmallReads is the same for manifests, markers and indexes, of which a chain has hundreds.
+	parallelSmallReads = 256
 	// attempts bounds how often a write whose fate is unknown, or a read that an expiry overtook, is made.
 	attempts = 3
 )

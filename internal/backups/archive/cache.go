@@ -67,7 +67,7 @@ func (c *Cache) Warm(ctx context.Context, plan *chainpb.Plan) error {
 		if room -= size; top == 0 || room < 0 {
 			return nil
 		}
-		children, err := c.open(ctx, highest, parallelSmallReads)
+		children, err := c.open(ctx, highest, cacheRequests/4)
 		if err != nil {
 			return err
 		}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"io"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/backups/pack"
+	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -28,19 +31,24 @@ type indexPlace struct {
 
 // NewNarrower returns one that has read nothing yet.
 func NewNarrower(src pack.Source) *Narrower {
-	return &Narrower{src: src, read: memo[indexPlace, []byte]{bytes: keptIndexBytes}}
+	return &Narrower{src: limitedSource{src, semaphore.NewWeighted(parallelSmallReads)}, read: memo[indexPlace, []byte]{bytes: keptIndexBytes}}
 }
 
 // Clip is [chain.Clip] with layers that start as low in their trees as the span allows. It leaves an index that it cannot
 // read to the merge, which knows what to do about that.
 func (n *Narrower) Clip(ctx context.Context, plan *chainpb.Plan, s span.Span) *chainpb.Plan {
 	plan = chain.Clip(plan, s)
-	_ = inParallel(ctx, plan.Layers, func(ctx context.Context, layer *chainpb.Layer) error {
-		if root, err := pack.Narrow(ctx, n, layer.Root, chainpb.Set(layer.Spans)); err == nil {
-			layer.Root = root
-		}
-		return nil
-	})
+	var group panics.Group
+	group.SetLimit(parallelSmallReads)
+	for _, layer := range plan.Layers {
+		group.Go(func() error {
+			if root, err := pack.Narrow(ctx, n, layer.Root, chainpb.Set(layer.Spans)); err == nil {
+				layer.Root = root
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
 	return plan
 }
 

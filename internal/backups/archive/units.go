@@ -39,6 +39,8 @@ const (
 	minSectionUnits = 256
 	// refsAhead is how many references of each layer are read ahead of the sweep.
 	refsAhead = 128
+	// indexesAhead is how many indexes all layers together have fetched before their turn.
+	indexesAhead = 256
 )
 
 // UnitBytes returns a size of unit with which total bytes of a plan keep some number of merges busy.
@@ -133,7 +135,7 @@ func Total(units []Unit) (weight uint64) {
 // sweep visits references that together hold all of the layers, in order of their first keys.
 func sweep(ctx context.Context, src pack.Source, layers []*chainpb.Layer, unitBytes uint64, visit func(*chainpb.Ref)) error {
 	group, ctx := panics.WithContext(ctx)
-	src = limitedSource{src, semaphore.NewWeighted(parallelReads)}
+	src = limitedSource{src, semaphore.NewWeighted(parallelSmallReads)}
 	total := float64(max(Weight(layers), 1))
 	cursors := make([]refCursor, len(layers))
 	lightRun := min(rangeUnits*unitBytes/uint64(max(len(layers), 1)), unitBytes/16)
@@ -141,7 +143,7 @@ func sweep(ctx context.Context, src pack.Source, layers []*chainpb.Layer, unitBy
 		// Each link may misplace its own share of half a unit.
 		share := float64(chainpb.Weight(layer.Root)) / total
 		grain := float64(unitBytes) / 2 * share
-		walker := pack.Walker{Source: src, Want: chainpb.Set(layer.Spans), Ahead: int(2 * parallelReads * share)}
+		walker := pack.Walker{Source: src, Want: chainpb.Set(layer.Spans), Ahead: int(indexesAhead * share)}
 		walker.Closed = func(ref *chainpb.Ref) bool {
 			return float64(ref.Weight) <= grain || ref.Level == 1 && ref.Weight <= lightRun
 		}

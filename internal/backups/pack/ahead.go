@@ -23,7 +23,7 @@ type Ahead struct {
 	// The reader holds up to Batches of about BatchBytes in memory, and at least two. It starts with two, so that a
 	// caller who soon stops has fetched little. The first may be twice the size.
 	BatchBytes, Batches int
-	// Spool, if it has room, takes the batches in place of memory, where those would otherwise be small.
+	// Spool, if it has room, takes or lends memory for the batches, where those would otherwise be small.
 	Spool *spool.Spool
 }
 
@@ -104,7 +104,11 @@ func (f *feed) start(refs []*chainpb.Ref, spooling bool) error {
 	case <-f.ctx.Done():
 		return f.ctx.Err()
 	}
-	if spooling && b.size > f.BatchBytes {
+	switch {
+	case !spooling || b.size <= f.BatchBytes:
+	case f.Spool.TakeMemory(int64(b.size)):
+		b.lender, b.memory = f.Spool, nil
+	default:
 		b.spooled = f.Spool.NewBuffer()
 		if !b.spooled.Grow(b.size) {
 			b.free()

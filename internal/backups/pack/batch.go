@@ -34,6 +34,8 @@ type batch struct {
 
 	memory  []byte
 	spooled *spool.Buffer
+	// lender, if set, has allowed the memory for this batch alone.
+	lender  *spool.Spool
 	fetched chan error
 }
 
@@ -129,6 +131,10 @@ func (b *batch) open(index block, stored []byte) error {
 func (b *batch) free() {
 	if b.spooled != nil {
 		b.spooled.Free()
+	}
+	if b.lender != nil {
+		b.lender.AddMemory(int64(b.size))
+		b.lender, b.memory = nil, nil
 	}
 }
 

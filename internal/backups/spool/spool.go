@@ -8,6 +8,7 @@ package spool
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 )
 
 const (
@@ -34,6 +35,8 @@ type Disk interface {
 // Spool gives out room in its files. It is safe for concurrent use. A nil Spool has no room.
 type Spool struct {
 	disk Disk
+	// memory is how much is left to lend.
+	memory atomic.Int64
 
 	mu    lock
 	files []File
@@ -50,6 +53,18 @@ type chunk struct {
 func New(disk Disk) *Spool {
 	disk.RemoveAll()
 	return &Spool{disk: disk, mu: make(lock, 1)}
+}
+
+// AddMemory lets readers hold so many bytes more in memory, which saves them two copies through the kernel.
+func (s *Spool) AddMemory(bytes int64) { s.memory.Add(bytes) }
+
+// TakeMemory reports whether the caller may hold some bytes in memory in place of a [Buffer]. It gives them back with AddMemory.
+func (s *Spool) TakeMemory(bytes int64) bool {
+	if s.memory.Add(-bytes) >= 0 {
+		return true
+	}
+	s.memory.Add(bytes)
+	return false
 }
 
 // lock is held while files are made and removed. Unlike a mutex, it lets a simulated clock go on meanwhile.

@@ -17,7 +17,10 @@ type spoolDisk struct {
 }
 
 func (inc *incarnation) newSpool() *spool.Spool {
-	return spool.New(spoolDisk{inc.disk, inc.cfg.FS, inc.cfg.FS.PathJoin(inc.cfg.Dir, "spool")})
+	const heapShare = 8
+	s := spool.New(spoolDisk{inc.disk, inc.cfg.FS, inc.cfg.FS.PathJoin(inc.cfg.Dir, "spool")})
+	s.AddMemory(inc.cfg.Limits.HeapBytes / heapShare)
+	return s
 }
 
 func (d spoolDisk) Create(number int) (spool.File, error) {
