@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -47,7 +48,11 @@ func follows(e *rows.Entry, key []byte, at hlc.Timestamp) bool {
 
 // check reports whether stored is the block that ref names.
 func check(ref *chainpb.Ref, stored []byte) error {
-	if sum := sha256.Sum256(stored); !bytes.Equal(sum[:], ref.Sha256) {
+	hash := sha256.New()
+	for piece := range prefetch.Pieces(stored) {
+		hash.Write(piece)
+	}
+	if !bytes.Equal(hash.Sum(make([]byte, 0, sha256.Size)), ref.Sha256) {
 		return damaged(ref, "fails its checksum")
 	}
 	return nil

@@ -35,8 +35,8 @@ type Reader struct {
 	// sheet comes before rest, if the block has any. So many of its versions have been read.
 	sheet sheet.Sheet
 	read  int
-	// wanted says that all of the block's keys are.
-	wanted bool
+	// wanted says that all of the block's keys are. inSheets saves a look at ref, which has seldom stayed in the cache.
+	wanted, inSheets bool
 	// spare takes each block that is decompressed, and lastKey the key before it.
 	spare, lastKey []byte
 	err            error
@@ -57,7 +57,7 @@ func (r *Reader) Next() bool {
 				return false
 			}
 			continue
-		case r.ref.Codec == chainpb.Ref_SHEETS:
+		case r.inSheets:
 			if !r.nextInSheet() {
 				return false
 			}
@@ -116,7 +116,7 @@ func (r *Reader) nextBlock() bool {
 	if r.ref == nil || r.err != nil {
 		return false
 	}
-	r.wanted = r.want[0].Covers(r.ref.Span())
+	r.wanted, r.inSheets = r.want[0].Covers(r.ref.Span()), r.ref.Codec == chainpb.Ref_SHEETS
 	r.rest, r.err = expand(r.ref, stored, r.spare)
 	if r.ref.Codec == chainpb.Ref_SNAPPY {
 		r.spare = r.rest

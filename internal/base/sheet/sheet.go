@@ -88,6 +88,7 @@ func (s *Sheet) Cut(block []byte) (rest []byte, err error) {
 		}
 	}
 	s.Stored = block[:len(block)-len(rest)]
+	prefetch.Slice(rest) // The next sheet's heads.
 	if err := s.heads.unpack(); err != nil {
 		return nil, err
 	}
@@ -109,11 +110,17 @@ func uvarint(data []byte, at int) (x uint64, next int) {
 }
 
 func (s *Sheet) parse(heads []byte) (wellFormed bool) {
+	// In a merge of many links, what is written here has left the cache since the last sheet.
+	const stride, usualKey = 8, 24
 	versions, keys := s.versions[:0], s.keys[:0]
 	s.Imports = s.Imports[:0]
 	var timestamp, newest, imported, live, liveBytes, otherBytes uint64
 	var previous []byte
 	for at := 0; at < len(heads); {
+		if len(versions)%stride == 0 {
+			prefetch.Room(versions[:min(len(versions)+2*stride, cap(versions))], stride)
+			prefetch.Room(keys[:min(len(keys)+2*stride*usualKey, cap(keys))], stride*usualKey)
+		}
 		var shared, own, size, distance uint64
 		shared, at = uvarint(heads, at)
 		own, at = uvarint(heads, at)

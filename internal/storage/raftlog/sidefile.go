@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"math"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/statefile"
 )
@@ -84,7 +86,7 @@ func (l *Log) detach(f *frame, entries []Entry) []Entry {
 		head, content := e.Data[:len(e.Data)-size], e.Data[len(e.Data)-size:]
 		a := &sideFile{
 			kind: byte(e.Type), name: fmt.Sprintf("%016x-%x%s", f.position, len(f.sideFiles), sideFileSuffix),
-			size: uint32(size), sum: checksum(content), head: slices.Clone(head), data: e.Data, written: make(chan error, 1),
+			size: uint32(size), sum: sideFileChecksum(content), head: slices.Clone(head), data: e.Data, written: make(chan error, 1),
 		}
 		if size >= lingeringBytes {
 			a.lingering = weak.Make(&e.Data[0])
@@ -97,6 +99,14 @@ func (l *Log) detach(f *frame, entries []Entry) []Entry {
 		entries[i] = a.stub(e)
 	}
 	return entries
+}
+
+// sideFileChecksum is checksum for megabytes that are not in the cache. Fetching them ahead makes it several times as fast.
+func sideFileChecksum(content []byte) (sum uint32) {
+	for piece := range prefetch.Pieces(content) {
+		sum = crc32.Update(sum, castagnoli, piece)
+	}
+	return sum
 }
 
 // noteSideFiles indexes those of a record's entries, which lie in b from the given address on.
@@ -177,7 +187,7 @@ func (a *sideFile) read(file vfs.File) ([]byte, error) {
 	content := data[len(data):cap(data)]
 	if n, err := file.ReadAt(content, 0); n < len(content) && !errors.Is(err, io.EOF) {
 		return nil, statefile.ReadError(a.name, err)
-	} else if n < len(content) || checksum(content) != a.sum {
+	} else if n < len(content) || sideFileChecksum(content) != a.sum {
 		return nil, api.Errorf(api.Code_DAMAGED, "%s has changed since it was written", a.name)
 	}
 	return data[:cap(data)], nil
