@@ -36,12 +36,20 @@ const bulkBytes = 4<<20 + 64<<10
 
 var bulkSpares = sync.Pool{New: func() any { return new([bulkBytes]byte) }}
 
+// A huge spare has room for a block of a restore's sheets.
+const hugeBytes = 16<<20 + 256<<10
+
+var hugeSpares slab.Large[[hugeBytes]byte]
+
 // Bulk returns an empty block with room for size bytes. It is a spare if that wastes little.
 func Bulk(size int) []byte {
-	if size <= bulkBytes/2 || size > bulkBytes {
-		return make([]byte, 0, size)
+	switch {
+	case bulkBytes/2 < size && size <= bulkBytes:
+		return bulkSpares.Get().(*[bulkBytes]byte)[:0]
+	case hugeBytes/2 < size && size <= hugeBytes:
+		return hugeSpares.Get()[:0]
 	}
-	return bulkSpares.Get().(*[bulkBytes]byte)[:0]
+	return make([]byte, 0, size)
 }
 
 // Recycle takes back a block that nothing refers to any more, if it has the size of a spare.
@@ -51,6 +59,8 @@ func Recycle(block []byte) {
 		spares.Put((*[SpareBytes]byte)(block[:SpareBytes]))
 	case bulkBytes:
 		bulkSpares.Put((*[bulkBytes]byte)(block[:bulkBytes]))
+	case hugeBytes:
+		hugeSpares.Put((*[hugeBytes]byte)(block[:hugeBytes]))
 	case largeBytes:
 		largeSpares.Put((*[largeBytes]byte)(block[:largeBytes]))
 	}

@@ -124,7 +124,7 @@ func (s *SheetWriter) endSheet() {
 
 // reserve grows the block in few steps.
 func (s *SheetWriter) reserve(bytes int) {
-	const step = 32
+	const step = 128
 	if need := len(s.block.stored) + bytes; need > cap(s.block.stored) {
 		old := s.block.stored
 		s.block.stored = append(rows.Bulk(min(step*need, s.blockBytes+bytes)), old...)
