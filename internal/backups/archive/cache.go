@@ -35,11 +35,14 @@ type Cache struct {
 	keys    memo[string, []uint32]
 	seed    maphash.Seed
 	windows memo[windowName, Window]
+
+	smallWindows, largeWindows *semaphore.Weighted
 }
 
 // NewCache returns an empty one.
 func NewCache(src pack.Source) *Cache {
 	c := &Cache{src: limitedSource{src, semaphore.NewWeighted(cacheRequests)}, seed: maphash.MakeSeed()}
+	c.smallWindows, c.largeWindows = semaphore.NewWeighted(smallWindowsAtOnce), semaphore.NewWeighted(largeWindowsAtOnce)
 	c.indexes.bytes, c.blocks.bytes, c.keys.bytes, c.windows.bytes = cachedIndexBytes, cachedBlockBytes, cachedKeyBytes, cachedWindowBytes
 	return c
 }

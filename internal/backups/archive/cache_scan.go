@@ -20,6 +20,9 @@ const (
 	LargeWindow = 32 << 20
 )
 
+// So many windows are read at once. Each holds a block of every link, and its rows.
+const smallWindowsAtOnce, largeWindowsAtOnce = 8, 4
+
 // rowBytes is what a window's row takes beyond its key and value.
 const rowBytes = 128
 
@@ -69,6 +72,14 @@ func (h heading) cut(s span.Span, bound []byte) (before, after span.Span) {
 func (c *Cache) Window(ctx context.Context, plan *chainpb.Plan, reverse bool, weight uint64) (Window, error) {
 	keys := plan.Spans[0].Span()
 	return c.windows.get(ctx, windowName{plan.AsOf, string(keys.Start), string(keys.End), reverse}, func() (w Window, size int, err error) {
+		places := c.largeWindows
+		if weight <= SmallWindow {
+			places = c.smallWindows
+		}
+		if err := places.Acquire(ctx, 1); err != nil {
+			return w, 0, err
+		}
+		defer places.Release(1)
 		err = OrOriginals(plan, func(plan *chainpb.Plan) (err error) {
 			w, err = c.readWindow(ctx, plan, heading{reverse}, weight)
 			return err

@@ -105,6 +105,25 @@ func TestMergeDoesWithoutASpoolThatFails(t *testing.T) {
 	}
 }
 
+func TestMergeSpoolsOnlyWhatTheMemoryCannotTakeAndGivesThatBack(t *testing.T) {
+	t.Parallel()
+	store := blobtest.NewMemory().Store()
+	plan, want, err := runs{links: 24, ranges: 1, runBytes: 1 << 20}.write(t.Context(), store, pack.Limits{})
+	require.NoError(t, err)
+	for memory, spooledMiB := range map[int64]int64{32 << 20: 0, 10 << 20: 15} {
+		disk := &spooltest.Disk{}
+		s := spool.New(disk)
+		s.AddMemory(memory)
+		require.Equal(t, want, sumState(t, OnNode(store, s), plan))
+		require.Equal(t, spooledMiB, disk.Written.Load()>>20)
+		for range State(t.Context(), OnNode(store, s), plan) {
+			break
+		}
+		require.True(t, s.TakeMemory(memory))
+		require.False(t, s.TakeMemory(1))
+	}
+}
+
 func TestObjectsAreAsLargeAsTheSpoolAllows(t *testing.T) {
 	for name, c := range map[string]struct {
 		disk    *spooltest.Disk

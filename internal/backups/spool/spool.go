@@ -60,10 +60,11 @@ func (s *Spool) AddMemory(bytes int64) { s.memory.Add(bytes) }
 
 // TakeMemory reports whether the caller may hold some bytes in memory in place of a [Buffer]. It gives them back with AddMemory.
 func (s *Spool) TakeMemory(bytes int64) bool {
-	if s.memory.Add(-bytes) >= 0 {
-		return true
+	for left := s.memory.Load(); left >= bytes; left = s.memory.Load() {
+		if s.memory.CompareAndSwap(left, left-bytes) {
+			return true
+		}
 	}
-	s.memory.Add(bytes)
 	return false
 }
 

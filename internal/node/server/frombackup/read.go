@@ -82,21 +82,9 @@ func (s *Store) firstRows(ctx context.Context, plan *chainpb.Plan, wanted span.S
 		weight = archive.LargeWindow
 	}
 	for w.Rest = wanted; err == nil && len(w.Rows) == 0 && !w.Rest.Empty() && weight <= archive.LargeWindow; weight *= 8 {
-		w, err = s.window(ctx, chain.Clip(plan, w.Rest), scan.Reverse, weight)
+		w, err = s.cache.Window(ctx, chain.Clip(plan, w.Rest), scan.Reverse, weight)
 	}
 	return w, err
-}
-
-func (s *Store) window(ctx context.Context, plan *chainpb.Plan, reverse bool, weight uint64) (archive.Window, error) {
-	places := s.largeWindows
-	if weight <= archive.SmallWindow {
-		places = s.windows
-	}
-	if err := places.Acquire(ctx, 1); err != nil {
-		return archive.Window{}, err
-	}
-	defer places.Release(1)
-	return s.cache.Window(ctx, plan, reverse, weight)
 }
 
 // fill gives a page the first of a window's rows, and returns how many. The page shares no memory with the cache.
@@ -125,10 +113,10 @@ func (s *Store) history(ctx context.Context, v *view, req *wire.Request) (*wire.
 	if err != nil {
 		return nil, err
 	}
-	if err := s.windows.Acquire(ctx, 1); err != nil {
+	if err := s.histories.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.windows.Release(1)
+	defer s.histories.Release(1)
 	// A later page starts where the last has ended, unless that would take it across a gap.
 	from := plan.AsOf
 	if below != 0 && below <= from && slices.ContainsFunc(v.catalog.Windows(key), func(w *api.Window) bool { return w.Start < below && from <= w.End }) {

@@ -23,8 +23,8 @@ import (
 // ID is that of the one store.
 const ID wire.StoreID = 1
 
-// So many reads run at once. Each holds a block of every link, and a large window its rows too.
-const getsAtOnce, windowsAtOnce, largeWindowsAtOnce = 32, 8, 4
+// So many reads run at once. Each holds a block of every link.
+const getsAtOnce, historiesAtOnce = 32, 4
 
 // The answers to what a backup cannot give.
 var (
@@ -43,7 +43,7 @@ type Store struct {
 	route  *wire.Route
 	tasks  *route.Tasks
 
-	gets, windows, largeWindows *semaphore.Weighted
+	gets, histories *semaphore.Weighted
 }
 
 // Start returns a store that follows the backup until it is closed.
@@ -51,7 +51,7 @@ func Start(backup *Backup) *Store {
 	whole := &wire.Descriptor{Id: keys.FirstFreeRangeID, Start: keys.All.Start, End: keys.All.End, Generation: 1, Replicas: []*wire.Replica{{Store: ID, Serial: 1}}}
 	s := &Store{
 		backup: backup, cache: archive.NewCache(backup.Store), route: &wire.Route{Range: whole, Holder: ID, Term: 1}, tasks: route.NewTasks(),
-		gets: semaphore.NewWeighted(getsAtOnce), windows: semaphore.NewWeighted(windowsAtOnce), largeWindows: semaphore.NewWeighted(largeWindowsAtOnce),
+		gets: semaphore.NewWeighted(getsAtOnce), histories: semaphore.NewWeighted(historiesAtOnce),
 	}
 	s.tasks.Go(backup.follow)
 	s.tasks.Go(s.keepWarm)
