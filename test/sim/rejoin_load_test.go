@@ -124,7 +124,6 @@ func TestLoadRunsThroughSwitchReturnDrillAndTakeover(t *testing.T) {
 					a.crashAll()
 					b.promoteThrough(waybill.PromoteOptions{}, 5*time.Second, hit)
 					w.awaitWrites(true)
-					const fourthURL = "s3://backups/fourth"
 					b.linkAt(fourthURL)
 					a.startAll()
 					lost, _ := a.rejoinThrough(fourthURL, 120*time.Millisecond, hit)

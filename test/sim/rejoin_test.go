@@ -24,7 +24,7 @@ import (
 
 // S14 and S15, in all of this file.
 
-const secondURL, thirdURL = "s3://backups/second", "s3://backups/third"
+const secondURL, thirdURL, fourthURL = "s3://backups/second", "s3://backups/third", "s3://backups/fourth"
 
 func (s stage) linkAt(url string) waybill.Link {
 	s.t.Helper()
@@ -344,5 +344,36 @@ func TestRejoinKeepsTheIndexesThatWereWhole(t *testing.T) {
 		a.ship(5, "Lund", false)
 		time.Sleep(5 * time.Second)
 		require.Equal(t, [2]int{300, 300}, [2]int{a.requireExact(byDepot), a.requireExact(late)})
+	})
+}
+
+func TestRejoinNeedsABackupOfAllKeysButNotTheOldStorage(t *testing.T) {
+	onTwoSites(t, func(primary, site stage) {
+		primary.fillRows("first")
+		first := primary.link(waybill.BackupOptions{})
+		site.follow()
+		site.awaitApplied(first.End)
+		primary.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
+			if strings.HasPrefix(call.Path, "backups/standby/") {
+				<-ctx.Done()
+				return blobtest.Unreachable()
+			}
+			return primary.beforeBlob(ctx, call)
+		})
+		_, err := primary.db.SetBackupSchedule(primary.within(patience), waybill.BackupSchedule{URL: thirdURL, Every: time.Second, FullEvery: time.Hour})
+		require.NoError(t, err)
+		require.NoError(t, primary.put("lost"))
+		shared := site.promote(waybill.PromoteOptions{Mode: waybill.Unfenced, AsApplied: true})
+
+		site.write(waybill.NewTxn().Delete([]byte("r/001")).Put([]byte("new"), nil))
+		some := waybill.Prefix("r/")
+		require.NoError(t, errorOf(site.db.Backup(site.within(patience), secondURL, waybill.BackupOptions{Span: &some})))
+		primary.requireNoRejoin(secondURL, "does not go on")
+		site.linkAt(fourthURL)
+		began := time.Now()
+		require.Len(t, primary.rejoin(fourthURL), 1)
+		require.Less(t, time.Since(began), 30*time.Second)
+		primary.requireFollows(site, fourthURL, shared)
+		require.NoError(t, primary.awaitHealth())
 	})
 }

@@ -78,13 +78,14 @@ func (c Config) asItsOldPrimary(ctx context.Context, url string, link chain.Link
 		Reached: &chainpb.Tip{Chain: link.Chain, Link: link.Link, Hash: link.Hash, End: began, Scope: all},
 	}
 	noteSource(place, link, url)
-	var tried []hlc.Timestamp
+	// The cluster's own backup may have been lost with its site, and is read only if it must be.
+	ends := []hlc.Timestamp{link.Origin.End}
 	for range proofTries {
-		ends := c.sequelsOf(ctx, link.Origin)
-		if slices.Equal(ends, tried) {
+		if err = c.prove(ctx, place.Applied, ends); !api.HasCode(err, api.Code_REFUSED) {
 			break
 		}
-		if tried, err = ends, c.prove(ctx, place.Applied, ends); !api.HasCode(err, api.Code_REFUSED) {
+		tried := ends
+		if ends = c.sequelsOf(ctx, link.Origin); slices.Equal(ends, tried) {
 			break
 		}
 	}
