@@ -43,8 +43,9 @@ Just over 1,000 seeds from 5,000,001 on passed, and none failed. The first 600 r
 
 ## Not built
 
-- **Five by default for the tables and own IDs.** It is two lines in `balance.VotersOf`. With them the default seeds pass, but 27 scenes of `test/sim` and one test of `node/server` fail, most of them while they place three replicas by hand.
-  It also has a price in three zones. If one is down and another node crashes and returns, three voters go on under a seal, and five wait for an operator (`TestCrashBesideALostZoneMakesFiveVotersWaitForAnOperator`). By default that would stop writes under own IDs.
+- **Five by default for the tables and own IDs, in fewer than five named zones.** Among five they have it. In three or four it has a price: if one zone is down and another node crashes and returns, three voters go on under a seal,
+  and five wait for an operator (`TestCrashBesideALostZoneMakesFiveVotersWaitForAnOperator`). By default that would stop writes under own IDs.
+  With no zones it would break no promise, and is one condition in `balance.VotersOf`. The default seeds pass with it, but 27 scenes of `test/sim` and one test of `node/server` fail, most of them while they place three replicas by hand.
 - Elections and handoffs of five go through etcd's Raft, and so does all replication while two followers are away.
 - The check of room knows only whether all keys have five. For a span it counts three copies, and refuses no `replicas set`.
 - `lease_zones` moves no replica, and an election does not prefer those zones: the lease goes back afterwards.

@@ -135,7 +135,7 @@ func TestRecoveryAmongManyNodes(t *testing.T) {
 		require.NoError(t, err)
 		rows[string(row.Key)] = string(row.Value)
 	}
-	took, givenUp := map[string][]time.Duration{}, 0
+	took, givenUp, served := map[string][]time.Duration{}, 0, ended
 	for _, c := range slices.Concat(calls[:]...) {
 		concerned := hit[c.keys[0][:4]] || hit[c.keys[1][:4]] || c.own && ownIDsHit
 		kept := [2]string{rows[c.keys[1]], rows[c.keys[0]]}
@@ -144,6 +144,9 @@ func TestRecoveryAmongManyNodes(t *testing.T) {
 			givenUp++
 			require.True(t, inDoubt, "%+v has %q", c, kept)
 		}
+		if at := c.began.Add(c.took); concerned && !c.own && !c.failed && at.After(began) && at.Before(served) {
+			served = at
+		}
 		if concerned && c.began.Before(ended) {
 			continue
 		}
@@ -151,7 +154,7 @@ func TestRecoveryAmongManyNodes(t *testing.T) {
 		phase := []string{"before", "loss", "recovery", "after"}[sortedPlace([]time.Time{lost, began, ended}, c.began)]
 		took[phase] = append(took[phase], c.took)
 	}
-	t.Logf("%d writes are lost or in part; the cluster's own ranges were hit: %v", givenUp, ownIDsHit)
+	t.Logf("a hit range served after %v; %d writes are lost or in part; the cluster's own ranges were hit: %v", served.Sub(began), givenUp, ownIDsHit)
 	for phase, all := range took {
 		slices.Sort(all)
 		t.Logf("%s: %d calls, none failed; median %v, 99th percentile %v, longest %v", phase, len(all), all[len(all)/2], all[len(all)*99/100], all[len(all)-1])

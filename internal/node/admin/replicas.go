@@ -19,6 +19,13 @@ const mostFiveVoterSpans, longestFiveVoterBound = 64, 256
 
 func (s *Service) voters() balance.Voters { return maintenance.Voters(s.cfg.Members) }
 
+func zonesOf(nodes []*api.Node) (zones []string) {
+	for _, n := range nodes {
+		zones = append(zones, n.Zone)
+	}
+	return zones
+}
+
 // ListReplicas implements api.Admin.
 func (s *Service) ListReplicas(ctx context.Context, _ *api.ListReplicasRequest) (*api.ListReplicasResponse, error) {
 	p, err := s.readPolicy(ctx)
@@ -93,7 +100,7 @@ func (s *Service) checkRoomForFive(ctx context.Context, before, after *wire.Poli
 	if len(nodes) < balance.MostReplicas {
 		return api.Errorf(api.Code_REFUSED, "five replicas take five nodes, and the cluster has %d", len(nodes))
 	}
-	was, will := balance.VotersOf(before, len(nodes)), balance.VotersOf(after, len(nodes))
+	was, will := balance.VotersOf(before, zonesOf(nodes)), balance.VotersOf(after, zonesOf(nodes))
 	// Nodes tell only the sum of their replicas' sizes. So those are known to grow by two thirds only if all ranges do.
 	if len(before.FiveVoters) > 0 || will.LeastForUsers() == was.LeastForUsers() {
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -16,15 +17,19 @@ const MostReplicas = 5
 // Voters says how many voters each range should have. The zero value gives all of them Replicas.
 type Voters struct{ five span.Set }
 
-// VotersOf returns what a policy asks for, among so many nodes that are to stay. Four voters would survive no more than three.
+// VotersOf returns what a policy asks for, given the zone of each node that is to stay. Four voters would survive no more than three.
 //
 // Writes to users' keys also need the ranges of own IDs and of indexes, and jobs need the tables. So those have five as soon as any keys do.
-func VotersOf(p *wire.Policy, nodes int) Voters {
+// Among five zones, the tables and own IDs have five unasked. In fewer, a crash beside a lost zone would then need an operator.
+func VotersOf(p *wire.Policy, zones []string) Voters {
 	five := p.FiveVoterKeys()
-	if nodes < MostReplicas || len(five) == 0 {
-		return Voters{}
+	switch named := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(zones))), func(zone string) bool { return zone == "" }); {
+	case len(zones) >= MostReplicas && len(five) > 0:
+		return Voters{append(five, span.Span{Start: keys.All.Start, End: keys.Users.Start})}
+	case len(named) >= MostReplicas && protocol.FiveVoters.In(p.GetClusterVersion()):
+		return Voters{span.Set{keys.Systems, keys.Txns}}
 	}
-	return Voters{append(five, span.Span{Start: keys.All.Start, End: keys.Users.Start})}
+	return Voters{}
 }
 
 // Of returns the number for a range. One key that is to have five is enough.

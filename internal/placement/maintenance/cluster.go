@@ -26,10 +26,11 @@ func (k *Maintainer) Cells() map[wire.StoreID]uint32 { return k.Cluster().Cells(
 
 // Voters returns how many voters each range should have. A node that is silent counts until it is decommissioned.
 func Voters(members Members) balance.Voters {
-	policy, staying := members.Policy(), 0
+	policy := members.Policy()
+	var staying []string
 	for _, m := range members.Everyone() {
 		if policy.OrderFor(wire.NodeOf(m.Store)).GetKind() < wire.Order_DECOMMISSION {
-			staying++
+			staying = append(staying, m.Zone)
 		}
 	}
 	return balance.VotersOf(policy, staying)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -164,9 +165,14 @@ func (r *run) recover(ctx context.Context, foreseen *rescue.Plan) (_ *api.Recove
 		}
 	}
 	for try := range planTries {
-		if err = r.change(ctx, mayChange); !api.HasCode(err, api.Code_CONFLICT) && !api.HasCode(err, api.Code_REFUSED) || !pace.Sleep(ctx, time.Duration(try)*planPause) {
+		began := time.Now()
+		err = r.change(ctx, mayChange)
+		if passing := api.HasCode(err, api.Code_CONFLICT) || api.HasCode(err, api.Code_REFUSED); !passing || try == planTries-1 {
 			break
 		}
+		// Another coordinator may have overtaken this one, and needs as long for its own try.
+		pause := planPause + 2*time.Since(began)
+		pace.Sleep(ctx, pause+rand.N(pause))
 	}
 	for marking := err == nil; marking; marking = api.HasCode(err, api.Code_CONFLICT) {
 		_, err = r.step(ctx, &wire.RecoveryStep{Kind: wire.RecoveryStep_AWAIT}, stepTime, nil)
