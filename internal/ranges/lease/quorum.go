@@ -50,7 +50,10 @@ func (t *Tenure) Permitted() bool { return t.permitting != nil }
 
 // Quorum returns who backs the tenure now, for use on other goroutines.
 func (t *Tenure) Quorum(d *wire.Descriptor) Quorum {
-	q := Quorum{desc: d, permitting: t.permitting, backers: make([]backer, len(d.Replicas))}
+	q := Quorum{backers: make([]backer, len(d.Replicas))}
+	if t.Permitted() {
+		q.permitting = *t.permitting
+	}
 	for i, r := range d.Replicas {
 		if epoch := t.epochs[r.Store]; epoch != 0 {
 			q.backers[i] = backer{peer: t.peers(r.Store), epoch: epoch}
@@ -58,20 +61,25 @@ func (t *Tenure) Quorum(d *wire.Descriptor) Quorum {
 				q.backers[i].permitter = t.permitting.From(r.Store)
 			}
 		}
+		q.backers[i].role = r.Role
 	}
 	return q
 }
 
 // Quorum is an unchanging list of a tenure's backers.
+//
+// A range that is read looks at it once for each permit, when none of it is in the processor's cache. So it has its own copy
+// of what it needs of the descriptor and the tenure.
 type Quorum struct {
-	desc *wire.Descriptor
 	// backers are in the order of the descriptor's replicas.
-	backers    []backer
-	permitting *permitting
+	backers []backer
+	// permitting is zero unless the tenure needs permits.
+	permitting permitting
 }
 
-// backer is zero for a replica that is none.
+// backer has only the role of a replica that is none.
 type backer struct {
+	role  wire.Replica_Role
 	peer  Peer
 	epoch uint64
 	// permitter is nil if its support is enough.
@@ -137,11 +145,12 @@ func (q Quorum) granted(by func(backer) Cover) (c Cover) {
 		covers = append(covers, by(b))
 	}
 	// This comes second, since a revocation takes effect before the permit that it comes with (L13).
-	if p := q.permitting; p != nil && p.revoked.Load() >= p.term {
+	if p := q.permitting; p.Permits != nil && p.revoked.Load() >= p.term {
 		return Cover{}
 	}
-	c.Until = time.Duration(reached(q.desc, func(i int) int64 { return int64(covers[i].Until) }))
-	c.Ceiling = hlc.Timestamp(reached(q.desc, func(i int) int64 { return int64(covers[i].Ceiling) }))
+	role := func(i int) wire.Replica_Role { return q.backers[i].role }
+	c.Until = time.Duration(reachedAmong(len(covers), role, func(i int) int64 { return int64(covers[i].Until) }))
+	c.Ceiling = hlc.Timestamp(reachedAmong(len(covers), role, func(i int) int64 { return int64(covers[i].Ceiling) }))
 	for _, other := range covers {
 		if other.Until == c.Until {
 			c.Margin = max(c.Margin, other.Margin)
@@ -167,7 +176,7 @@ func (q Quorum) Renew(c Cover, now time.Duration, ts hlc.Timestamp) {
 
 // Arrival returns what a request can wait for if only permits are lacking, or else nil.
 func (q Quorum) Arrival(now time.Duration, ts hlc.Timestamp) <-chan struct{} {
-	if q.permitting == nil || !q.Support().Allows(now, ts) {
+	if q.permitting.Permits == nil || !q.Support().Allows(now, ts) {
 		return nil
 	}
 	return q.permitting.Arrival()
@@ -185,18 +194,26 @@ func Majority(d *wire.Descriptor, has func(wire.StoreID) bool) bool {
 
 // reached returns the highest value that a majority of voters reach: both majorities while joint. It gives value a replica's index.
 func reached(d *wire.Descriptor, value func(int) int64) int64 {
+	return reachedAmong(len(d.Replicas), func(i int) wire.Replica_Role { return d.Replicas[i].Role }, value)
+}
+
+func reachedAmong(replicas int, role func(int) wire.Replica_Role, value func(int) int64) int64 {
+	joint := false
 	half := func(own wire.Replica_Role) int64 {
 		values := make([]int64, 0, 7)
-		for i, r := range d.Replicas {
-			if r.Role == wire.Replica_VOTER || r.Role == own {
+		for i := range replicas {
+			r := role(i)
+			if r == wire.Replica_VOTER || r == own {
 				values = append(values, value(i))
 			}
+			joint = joint || r == wire.Replica_INCOMING || r == wire.Replica_OUTGOING
 		}
 		slices.Sort(values)
 		return values[(len(values)-1)/2]
 	}
-	if !d.Joint() {
-		return half(wire.Replica_VOTER)
+	incoming := half(wire.Replica_INCOMING)
+	if !joint {
+		return incoming
 	}
-	return min(half(wire.Replica_INCOMING), half(wire.Replica_OUTGOING))
+	return min(incoming, half(wire.Replica_OUTGOING))
 }

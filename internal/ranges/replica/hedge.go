@@ -47,7 +47,7 @@ type Hedging struct {
 type hedges struct {
 	// term is the latest whose leader has said that it keeps H4 and H6.
 	term uint64
-	// received is when the log last got an entry, or later.
+	// received is when the log last got an entry or the replica was opened, or later.
 	received time.Duration
 	// No write at or below aged is young (L6). It follows the latest mark in a quiet range, and an earlier one in a busy range.
 	aged            hlc.Timestamp
@@ -204,7 +204,7 @@ func (r *Replica) receiveTelling(from *wire.Replica, m *wire.RangeMessage) {
 func (r *Replica) TendHedges() bool {
 	if h := &r.hedges; !r.busy {
 		h.age(h.received)
-		h.latest = mark{r.machine.Progress.Floor, max(h.received, r.opened)}
+		h.latest = mark{r.machine.Progress.Floor, h.received}
 	}
 	return r.hedges.canvass != nil && r.tendHedges()
 }

@@ -196,6 +196,7 @@ func openBare(env *Env, m command.Machine) (*Replica, error) {
 	r := &Replica{env: env, machine: m, id: raftlog.GroupID{Range: d.Id, Serial: d.ReplicaOn(env.Store).Serial}}
 	r.backing = lease.NewBacking(r.peer)
 	r.opened, r.audited, r.unpublished, r.unusual = env.Mono(), env.Mono(), true, true
+	r.hedges.received = r.opened
 	r.saved = m.Progress.Index
 	r.lacksEntry.Store(env.Log.Group(r.id).SpoiledAfter(m.Progress.Index))
 	r.noteHeavy()
