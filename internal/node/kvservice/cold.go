@@ -2,6 +2,7 @@ package kvservice
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -11,11 +12,13 @@ import (
 
 // While the disk is busy, reads that need it wait in a queue of their own. They hold up no other worker, and their wait is no
 // part of the node's load. Credit therefore grows to cover them, and is still there for the calls that need no disk.
+//
+// A brief try has started their transfers. So one worker waits for all those of a batch, since waking it costs as much as a read.
 
 const (
-	// The disk is busy while so many reads wait for it. With fewer, one worker for a whole batch costs less.
+	// The disk is busy while so many reads wait for it. With fewer, the worker that has a batch keeps it.
 	busyWaits = 4
-	// coldWorkers is the depth of the queue that they keep at the disk, where the log's writes may have to wait behind it.
+	// coldWorkers is the depth of the queue that they keep at a saturated disk, where the log's writes may have to wait behind it.
 	coldWorkers = 64
 	// New reads may fill the queue up to one part in coldShare of the budget's calls.
 	coldShare = 4
@@ -34,7 +37,28 @@ type coldReads struct {
 	workers
 	// A node whose data is in memory never starts them.
 	started sync.Once
-	share   diskShare
+	// unserved counts the reads in their queue.
+	unserved atomic.Int64
+	share    diskShare
+}
+
+// servesAfresh starts a request from the beginning.
+type servesAfresh func(req *wire.Request, waited time.Duration, to submitter)
+
+// coldBatch is reads that arrived together, and that a brief try could not serve.
+type coldBatch struct {
+	server  *Server
+	arrived time.Duration
+	afresh  servesAfresh
+	// out, unless it is nil, gets their answers.
+	out   *outbox
+	reads []coldRead
+}
+
+type coldRead struct {
+	req *wire.Request
+	// done is that of the last try, for a refusal.
+	done func(*wire.Response)
 }
 
 // isPlainRead reports whether the request is a read that may start afresh after a brief try.
@@ -44,18 +68,31 @@ func isPlainRead(req *wire.Request) bool {
 
 func (s *Server) diskBusy() bool { return s.store.DiskWaits() >= busyWaits }
 
-// sparingWorker returns the way into the store for a worker. afresh is for startCold.
-func (s *Server) sparingWorker(arrived time.Duration, afresh servesAfresh) submitter {
-	return func(req *wire.Request, done func(*wire.Response)) {
-		switch {
-		case !isPlainRead(req) || !req.UsesCredit():
-			s.store.Submit(req, done)
-		case !s.diskBusy():
-			s.submitTimed(req, done)
-		case s.store.TryBrief(req, done) != nil:
-			s.startCold(req, arrived, afresh, done)
-		}
+// spare is the way into the store for a worker that is not to wait for a busy disk. It must call start afterwards.
+func (b *coldBatch) spare(req *wire.Request, done func(*wire.Response)) {
+	switch s := b.server; {
+	case !isPlainRead(req) || !req.UsesCredit():
+		b.start()
+		s.store.Submit(req, done)
+	case !s.diskBusy():
+		b.start()
+		s.submitTimed(req, done)
+	default:
+		b.try(req, done)
 	}
+}
+
+// try keeps a read unless it can be served without the disk.
+func (b *coldBatch) try(req *wire.Request, done func(*wire.Response)) {
+	if !isPlainRead(req) { // A refusal asks after the range.
+		b.server.store.Submit(req, done)
+	} else if b.server.store.TryBrief(req, done) != nil {
+		b.add(req, done)
+	}
+}
+
+func (b *coldBatch) add(req *wire.Request, done func(*wire.Response)) {
+	b.reads = append(b.reads, coldRead{req, done})
 }
 
 // submitTimed is the way into the store for a client's read that may need the disk.
@@ -65,26 +102,78 @@ func (s *Server) submitTimed(req *wire.Request, done func(*wire.Response)) {
 	s.cold.share.note(s.mono() - began)
 }
 
-// servesAfresh starts a request from the beginning.
-type servesAfresh func(req *wire.Request, waited time.Duration, to submitter)
-
-// startCold queues a read, or else gives done the reason why not.
-func (s *Server) startCold(req *wire.Request, arrived time.Duration, afresh servesAfresh, done func(*wire.Response)) {
+// start queues the reads that have been added, or else answers them with the reason why not.
+func (b *coldBatch) start() {
+	if len(b.reads) == 0 {
+		return
+	}
+	s := b.server
 	s.cold.started.Do(func() { s.cold.start(s, coldWorkers) })
-	switch {
-	case s.cold.stuck():
-		done(sentAway())
-	case req.Begins() && s.cold.queued.Load() >= s.admission.Limit().Calls/coldShare:
-		refuseCold(done)
-	default:
-		probeCold.Hit()
-		s.cold.add(func() {
-			if waited := s.mono() - arrived; req.Expired(waited + waited/lateShare) {
-				refuseCold(done)
-			} else {
-				afresh(req, waited, s.submitTimed)
+	room, stuck, fresh := s.admission.Limit().Calls/coldShare-s.cold.unserved.Load(), s.cold.stuck(), b.reads[:0]
+	for _, r := range b.reads {
+		switch {
+		case stuck:
+			r.done(sentAway())
+		case !r.req.Begins():
+			probeCold.Hit()
+			b.queue([]coldRead{r}, true)
+		case int64(len(fresh)) >= room:
+			refuseCold(r.done)
+		default:
+			probeCold.Hit()
+			fresh = append(fresh, r)
+		}
+	}
+	if b.reads = nil; len(fresh) > 0 {
+		b.queue(fresh, false)
+	}
+}
+
+// queue has one worker serve some reads. What is to go first passes the rest.
+func (b coldBatch) queue(reads []coldRead, first bool) {
+	cold := &b.server.cold
+	b.reads = reads
+	cold.unserved.Add(int64(len(reads)))
+	cold.add(func() {
+		cold.unserved.Add(-int64(len(reads)))
+		b.serve()
+	}, first)
+}
+
+// serve waits for the read that began last. The others' blocks have then mostly come, and those that need more blocks ask for
+// them together. If none has got through, the disk is not starting on brief reads, and each needs a worker to ask for it.
+func (b *coldBatch) serve() {
+	for len(b.reads) > 0 {
+		last, others := b.reads[len(b.reads)-1], b.reads[:len(b.reads)-1]
+		b.reads = others[:0]
+		b.resume(last, b.server.submitTimed)
+		b.tryAll(others)
+		if len(b.reads) == len(others) && len(others) > 1 {
+			for i := range b.reads {
+				b.queue(b.reads[i:i+1], true)
 			}
-		}, !req.Begins())
+			return
+		}
+	}
+}
+
+// tryAll has the answers sent together.
+func (b *coldBatch) tryAll(reads []coldRead) {
+	if b.out != nil && len(reads) > 1 {
+		b.out.cork()
+		defer b.out.release()
+	}
+	try := b.try
+	for _, r := range reads {
+		b.resume(r, try)
+	}
+}
+
+func (b *coldBatch) resume(r coldRead, to submitter) {
+	if waited := b.server.mono() - b.arrived; r.req.Expired(waited + waited/lateShare) {
+		refuseCold(r.done)
+	} else {
+		b.afresh(r.req, waited, to)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -174,9 +175,12 @@ type fakeStore struct {
 	signal    chan struct{}
 
 	interceptIsBrief bool
+	// disk, if a test has set it, stands before the store in place of intercept.
+	disk atomic.Pointer[fakeDisk]
 }
 
 func (s *fakeStore) Submit(req *wire.Request, done func(*wire.Response)) {
+	s.disk.Load().await(req.Key)
 	s.mu.Lock()
 	intercept := s.intercept
 	switch {
@@ -268,11 +272,11 @@ func (s *fakeStore) TryBrief(req *wire.Request, done func(*wire.Response)) (rest
 	s.mu.Lock()
 	slow := s.intercept != nil && !s.interceptIsBrief
 	s.mu.Unlock()
-	if slow {
+	if slow || s.disk.Load().start(req.Key) > 0 {
 		return func() { s.Submit(req, done) }
 	}
 	s.Submit(req, done)
 	return nil
 }
 
-func (*fakeStore) DiskWaits() int { return 0 }
+func (s *fakeStore) DiskWaits() int { return s.disk.Load().waits() }

@@ -35,6 +35,8 @@ type job struct {
 	left     atomic.Int64 // requests whose Submit has yet to return
 	corked   atomic.Bool
 	slow     atomic.Pointer[time.Timer]
+	// cold has the reads that startInline has found to need a busy disk, if any.
+	cold *coldBatch
 }
 
 // newJob takes requests that have been charged to the budget, or will be before it starts.
@@ -68,6 +70,9 @@ func (j *job) startInline() {
 	for _, req := range all {
 		st.serve(req, 0, try)
 	}
+	if j.cold != nil {
+		j.cold.start()
+	}
 	j.left.Store(int64(len(j.requests)))
 	if len(j.requests) > 0 {
 		j.start()
@@ -85,10 +90,17 @@ func (j *job) tryBrief(req *wire.Request, done func(*wire.Response)) {
 	case !isPlainRead(req):
 		s.workers.add(rest, true)
 	case s.diskBusy() && req.UsesCredit():
-		s.startCold(req, j.arrived, j.stream.serve, done)
+		if j.cold == nil {
+			j.cold = j.newColdBatch()
+		}
+		j.cold.add(req, done)
 	default:
 		j.requests = append(j.requests, req)
 	}
+}
+
+func (j *job) newColdBatch() *coldBatch {
+	return &coldBatch{server: j.stream.server, arrived: j.arrived, afresh: j.stream.serve, out: &j.stream.out}
 }
 
 // start hands the job to the workers. If they are stuck, it sends its requests to the other replicas.
@@ -111,7 +123,8 @@ func (j *job) offer() { j.stream.server.workers.add(j.run, !j.stream.fromClient)
 
 func (j *job) run() {
 	st, served := j.stream, int64(0)
-	waited, to := st.server.mono()-j.arrived, st.server.sparingWorker(j.arrived, st.serve)
+	cold := j.newColdBatch()
+	waited, to := st.server.mono()-j.arrived, cold.spare
 	for {
 		i := int(j.taken.Add(1)) - 1
 		if i >= len(j.requests) {
@@ -123,6 +136,7 @@ func (j *job) run() {
 		st.serve(j.requests[i], waited, to)
 		served++
 	}
+	cold.start()
 	if served > 0 && j.left.Add(-served) == 0 {
 		j.end()
 	}

@@ -197,7 +197,9 @@ func (s *Server) Submit(req *wire.Request, done func(*wire.Response)) {
 		entry := s.admission.Enter(admission.Batches)
 		s.workers.add(func() {
 			afresh := func(req *wire.Request, waited time.Duration, to submitter) { s.submit(req, waited, to, done) }
-			afresh(req, s.mono()-arrived, s.sparingWorker(arrived, afresh))
+			cold := coldBatch{server: s, arrived: arrived, afresh: afresh}
+			afresh(req, s.mono()-arrived, cold.spare)
+			cold.start()
 			s.admission.Leave(entry, s.mono()-arrived, true)
 		}, !req.Begins())
 	}

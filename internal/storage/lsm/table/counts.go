@@ -5,9 +5,13 @@ import (
 	"time"
 )
 
-// While crowdedWaits reads wait for the disk, it has enough to do. A brief read then starts no transfer, which would
-// lengthen the device's queue for a request that may never be served, and at last block the thread.
-const crowdedWaits = 48
+// While crowdedWaits reads wait for the disk, and waits have lately taken crowdedTime, it has enough to do. A brief read then starts
+// no transfer, which would lengthen the device's queue for a request that may never be served, and at last block the thread.
+// Their number alone does not tell: a sound volume of 1 ms has as many under way at 50,000 reads a second.
+const crowdedWaits, crowdedTime = 48, 3 * time.Millisecond
+
+// The time of a wait is averaged over about so many.
+const recentWaits = 16
 
 // Reads counts what a cache's tables have read.
 type Reads struct {
@@ -23,6 +27,8 @@ type Reads struct {
 type readCounts struct {
 	count, bytes, waits, waited, pages atomic.Int64
 	waiting                            atomic.Int32
+	// recent is how long waits have lately taken, and ended when the last one did.
+	recent, ended atomic.Int64
 }
 
 // Reads returns the counts so far.
@@ -34,7 +40,10 @@ func (c *Cache) Reads() Reads {
 // Waiting returns how many reads wait for the disk now.
 func (c *Cache) Waiting() int { return int(c.reads.waiting.Load()) }
 
-func (c *Cache) crowded() bool { return c.Waiting() >= crowdedWaits }
+func (c *Cache) crowded() bool {
+	// A disk that hangs ends no wait.
+	return c.Waiting() >= crowdedWaits && time.Duration(max(c.reads.recent.Load(), time.Now().UnixNano()-c.reads.ended.Load())) >= crowdedTime
+}
 
 func (r *readCounts) add(bytes int) {
 	r.count.Add(1)
@@ -49,5 +58,9 @@ func (r *readCounts) beginWait() time.Time {
 func (r *readCounts) endWait(began time.Time) {
 	r.waiting.Add(-1)
 	r.waits.Add(1)
-	r.waited.Add(int64(time.Since(began)))
+	now := time.Now()
+	took := int64(now.Sub(began))
+	r.waited.Add(took)
+	r.recent.Add((took - r.recent.Load()) / recentWaits)
+	r.ended.Store(now.UnixNano())
 }

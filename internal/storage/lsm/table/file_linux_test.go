@@ -59,6 +59,7 @@ func TestABriefReadLeavesACrowdedDiskAlone(t *testing.T) {
 	for _, valueBytes := range []int{256, 100 << 10} {
 		table, key, cached := coldBlock(t, valueBytes)
 		table.cache.reads.waiting.Add(crowdedWaits)
+		table.cache.reads.recent.Store(int64(time.Second))
 		require.False(t, findsBriefly(table, key))
 		require.Never(t, cached, 100*time.Millisecond, 10*time.Millisecond)
 
@@ -68,6 +69,25 @@ func TestABriefReadLeavesACrowdedDiskAlone(t *testing.T) {
 		tells := unix.Cachestat(uint(table.file.fd), &unix.CachestatRange{}, &unix.Cachestat_t{}, 0) == nil
 		require.Equal(t, tells && valueBytes < briefBytes, findsBriefly(table, key), "but still reads what the system has cached")
 	}
+}
+
+func TestManyQuickWaitsAreNoCrowd(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := NewCache(0, 0)
+		c.reads.waiting.Add(2 * crowdedWaits)
+		crowdedAt := func(took time.Duration) bool {
+			for range 4 * recentWaits {
+				began := c.reads.beginWait()
+				time.Sleep(took)
+				c.reads.endWait(began)
+			}
+			return c.crowded()
+		}
+		require.True(t, crowdedAt(2*crowdedTime))
+		require.False(t, crowdedAt(time.Millisecond))
+		time.Sleep(crowdedTime)
+		require.True(t, c.crowded(), "it hangs")
+	})
 }
 
 func TestASlowDiskDelaysOnlyWhatIsNotCached(t *testing.T) {
