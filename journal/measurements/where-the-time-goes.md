@@ -125,6 +125,12 @@ Reads had a median of 17 ms and transactions of 69. Their p99 was 49 s, and 10 s
 - **A client with a backlog is short of CPU,** and all were, for 49 to 345 s. One machine, which lost a fifth of its time to its host, fell about a minute behind. The 7.2 M failures are nearly all requests that still waited in clients at the end.
 - A holder made 18,000 reads of its disk a second. Starting them, on the threads that also serve the network, took 17% of its CPU.
 
+## The third run's question
+
+**With [credit mended](../decisions/credit-on-a-fleet.md), do 30 servers hold the full rate for 20 minutes on data three times their memory, with everything running, through five faults and with no failed request? And does that chain restore exactly?**
+The cut in credit was reproduced only in a model, since one machine has neither these commit times nor these timers. The run therefore records each node's regulator, and ends with the old rule and the new in turns.
+It takes the same 30 servers and 16 client machines. The servers were 65 to 85% busy last time, so fewer would not carry the rate.
+
 ## What stands in the way
 
 | | Shown by |
