@@ -1,6 +1,6 @@
-# Draws the plot of the run with 2 TB in docs/reference/fleet.md. Run it in this directory: gnuplot data.gnuplot
+# Draws the plot of the run with 2 TB in journal/measurements/fleet-earlier-runs.md. Run it in this directory: gnuplot data.gnuplot
 set terminal svg size 960,520 font "sans-serif,13" background "white"
-set output "../../docs/reference/fleet-data.svg"
+set output "../../journal/measurements/fleet-data.svg"
 set xrange [0:34]
 set grid lc "#dddddd"
 set lmargin 9

@@ -1,6 +1,6 @@
-# Draws the plot of the main job in docs/reference/fleet.md. It needs jq. Run it in this directory: gnuplot plots.gnuplot
+# Draws the plot of the main job in journal/measurements/fleet-earlier-runs.md. It needs jq. Run it in this directory: gnuplot plots.gnuplot
 set terminal svg size 900,840 font "sans-serif,13" background "white"
-set output "../../docs/reference/fleet-traffic.svg"
+set output "../../journal/measurements/fleet-traffic.svg"
 set logscale y
 set grid lc "#dddddd"
 set xrange [0:1290]

@@ -92,7 +92,7 @@ twice a second, and merges only the routes that have been replaced. That first c
 ## Connections
 
 Even with no asking around, commits across ranges join every node to every other: 2,000 connections each at 1,000 nodes. A cap with eviction
-would thrash, since the traffic is uniform. So beyond 256 nodes requests take one extra hop through a grid. With [1,006 real nodes](../../docs/reference/fleet.md#headroom) under traffic, a node had 111 sockets on average.
+would thrash, since the traffic is uniform. So beyond 256 nodes requests take one extra hop through a grid. With [1,006 real nodes](../measurements/fleet-earlier-runs.md#headroom) under traffic, a node had 111 sockets on average.
 
 ## A thousand nodes
 

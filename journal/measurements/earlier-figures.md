@@ -29,9 +29,9 @@ Figures are the median of three runs, with their range in brackets, on 32-core A
 | [One hot key](#one-hot-key) | 6,000 commits/s, and no slower than protocol 4 | 6,000 within the limits; 1.6 times its commits from 16 callers of one handle | Met |
 | [Several contended keys](#several-contended-keys) | Six ratios to PostgreSQL | Transfers: 0.67, 1.09, 2.05 and 3.17×. A shared counter: 5.4 and 14.6× | Missed for one caller's transfers, and barely for the counter with 512; met otherwise |
 | [100 clients that start together](../../internal/client/route/README.md#cost) | Within the limits after a second | With 60 nodes, read p99 is 21 to 30 ms in the second second. With 200,000 ranges it stays at 11 to 65 | Missed |
-| [Fleet](../../docs/reference/fleet.md) | 2.3 M row operations/s for 20 minutes on 240 cores, within the limits | 2.3 M for 20 minutes on 168 cores, through faults and with no failed request, but with a p99 of 1.9 s for reads and 2.1 for transactions | Met for the rate; missed for latency |
-| [Faults at that rate](../../docs/reference/fleet.md#faults) | No range away for over 3 s; p99 back in 10 s | 2.4 s; back to its usual level in 3 to 8 s | Met in the last run |
-| Rate per core at 120 nodes against 6 | 70% | [22%](../../docs/reference/fleet.md) | Missed |
+| [Fleet](fleet-earlier-runs.md) | 2.3 M row operations/s for 20 minutes on 240 cores, within the limits | 2.3 M for 20 minutes on 168 cores, through faults and with no failed request, but with a p99 of 1.9 s for reads and 2.1 for transactions | Met for the rate; missed for latency |
+| [Faults at that rate](fleet-earlier-runs.md#faults) | No range away for over 3 s; p99 back in 10 s | 2.4 s; back to its usual level in 3 to 8 s | Met in the last run |
+| Rate per core at 120 nodes against 6 | 70% | [22%](fleet-earlier-runs.md) | Missed |
 
 | Storage and bulk work | Target | Measured | Verdict |
 |---|---|---|---|

@@ -13,7 +13,7 @@ One machine of 32 cores reaches an eighth of that rate, its loopback has no inte
 
 The first run left it open: it met three bugs, and ten servers did not carry the rate while a zone was away. So the second has their fixes, 21 servers, of which 14 then remain, and 12 client machines for the added packets.
 
-**The answer is that the rate holds, and the limits do not on these machines.** [The fleet's page](../../docs/reference/fleet.md) has the figures and the commands. Only dedicated machines can tell more about the limits.
+**The answer is that the rate holds, and the limits do not on these machines.** [The fleet's page](fleet-earlier-runs.md) has the figures and the commands. Only dedicated machines can tell more about the limits.
 
 ## The third run's question
 

@@ -3,7 +3,7 @@
 These runs are of the last release; [the whole main job](fleet-main-job.md) came later. `bench/fleet` has the reports. All are single runs. No more than 35 machines of the 42 that the target needs could be had,
 and for most of the time 19, so the problems were found on 11 servers. The runs on 18, 24 and 120 nodes had the server of `d5b34c8`, and those on 6 and 11 in the tables below one of at most 19 commits earlier.
 
-The [machines](../../docs/reference/fleet.md#machines) had 8 cores. A lone node had `--cache 6GiB`, and `ledger` stands for `waybill workload ledger --ranges 60000 --load-by-import --lease-moves 500`, with one handle in each process.
+The [machines](fleet-earlier-runs.md#machines) had 8 cores. A lone node had `--cache 6GiB`, and `ledger` stands for `waybill workload ledger --ranges 60000 --load-by-import --lease-moves 500`, with one handle in each process.
 
 ## Traffic
 

@@ -591,7 +591,7 @@ The IDs P1 to P10 are parts of [the guarantees](../../docs/reference/guarantees.
 | S1 to S5 | Listening, roles, other sites, encryption; the blob server's syncs and races | Held | 3d9c699c | Scenes, with six simulated losses of the blob server's power |
 | C1 to C3 | Exit codes, times and fingerprints; HTTP and gRPC | Held | 3d9c699c | Record, suite |
 | C4 | `status` exits 1 for each problem | Held | 3d9c699c | Scenes. Not a full or faulty disk, a cut link, or a damaged or old chain |
-| Z1, Z2 | 120 nodes, and nothing in the way of 1,000 | **Not judged** | | One machine cannot. See [the fleet](../../docs/reference/fleet.md) |
+| Z1, Z2 | 120 nodes, and nothing in the way of 1,000 | **Not judged** | | One machine cannot. See [the fleet](fleet-earlier-runs.md) |
 | N1, N8 | Deletions, purges, replacements and reverts are atomic, and spare newer rows | Held | 3d9c699c, f25a05fb | Record |
 | N2, N10, N19 | A standby shows the primary's states, and is promoted exactly | Held | 3d9c699c, f25a05fb | Record, with 35 promotions |
 | N4, N16 | Remits, authors, expiry and revocation, also on a standby | Held | 3d9c699c | Scenes. Not the 90 days of events |

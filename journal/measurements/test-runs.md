@@ -74,7 +74,7 @@ The manual names no commits. These are the ones that its figures were measured a
 | [Continuous backup](earlier-figures.md#continuous-backup) | `93ac175` |
 | [New clients](../../internal/client/route/README.md#cost) | `a217ceb` |
 | [TLS](first-release.md#tls) | `4bb5797` |
-| [The fleet](../../docs/reference/fleet.md) | [Several](fleet.md#the-course-of-the-runs) |
+| [The fleet](fleet-earlier-runs.md) | [Several](fleet.md#the-course-of-the-runs) |
 
 An import of 500,000 rows among 5 million made a chain grow by 37.6 MB after a commit, 1.03 times what as many rows take in a full
 backup, and by no data after an abort.

@@ -1,6 +1,6 @@
 # Two terabytes
 
-[The fleet page](../../docs/reference/fleet.md#data) has the figures. This is what the rehearsal found, and what is still weak.
+[The fleet page](fleet-earlier-runs.md#data) has the figures. This is what the rehearsal found, and what is still weak.
 The first release's [try at this](fleet.md#the-data-run) held 0.9 TB, and its restore stalled.
 
 ## The shape of the run

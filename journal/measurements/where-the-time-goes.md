@@ -16,7 +16,7 @@ One machine of 32 cores carries an eighth of that rate. Its processes share one 
 ## The first table
 
 One run of `9fd01eab`, with `hedged_reads` on and all else at its default: 20 M shipments, 1.73 M requests/s for 318 s, 500 lease moves a second. No answer was wrong and no request failed.
-The rows fit in memory, since [the larger load failed](#hard-cases). The machines are [shared and virtual](../../docs/reference/fleet.md#machines), 3 ms apart, and differ in speed by a factor of 2.8.
+The rows fit in memory, since [the larger load failed](#hard-cases). The machines are [shared and virtual](fleet-earlier-runs.md#machines), 3 ms apart, and differ in speed by a factor of 2.8.
 Their hosts took 12% of the servers' time: 61% from node 1, 49% from node 17, and under 20% from all but one other.
 
 Times are in seconds. *Half*, *90%* and *last* say when so many nodes had finished their last task. The shares are of all 240 cores, in percent:
