@@ -47,5 +47,5 @@ About 750 tests of whole clusters run under `test/simulate`, and CI ran each twi
 | Ports, which came from the kernel, and decide which node is asked first | 6 of 659 |
 
 I did not trace those six. Under the race detector, Go shuffles its queues with numbers that belong to the thread, and the comparison of seeds failed. With that off, three of three repeated.
-One test then took 77 GB: gRPC retried a closed connection for ever, since nothing interrupted it to let the reader see the close. A goroutine now loses its turn after 50,000 random numbers, and `test/watchdog` ends a process at 12 GiB.
+One test then took 77 GB: gRPC retried a closed connection for ever, since nothing interrupted it to let the reader see the close. A goroutine now loses its turn after making 20,000 channels (that loop draws no random number, which I counted first), and `test/watchdog` ends a process at 12 GiB.
 Plain `go test` still tries a new order each time.

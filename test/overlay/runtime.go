@@ -66,8 +66,9 @@ var edits = []struct{ file, old, with string }{
 	{"runtime/proc.go", "if pp.schedtick%61 == 0 &&", "if !replaying && pp.schedtick%61 == 0 &&"},
 	{"runtime/proc.go", "const randomizeScheduler = raceenabled", "const randomizeScheduler = false"},
 
-	// A goroutine that has drawn many numbers loses its turn, since gRPC tries again without a pause until another has run.
-	{"runtime/proc.go", "func execute(gp *g, inheritTime bool) {", "func execute(gp *g, inheritTime bool) { replayDraws = 0"},
+	// A goroutine that has made many channels loses its turn, since gRPC tries again without a pause until another has run.
+	{"runtime/proc.go", "func execute(gp *g, inheritTime bool) {", "func execute(gp *g, inheritTime bool) { if replaying { replayChannels = 0 }"},
+	{"runtime/chan.go", "func makechan(t *chantype, size int) *hchan {", "func makechan(t *chantype, size int) *hchan { if replaying { replayInterrupt() }"},
 
 	// A collection takes no numbers from the stream, however often its caller is woken.
 	{"runtime/mgc.go", "func GC() {", "func GC() { defer func(was uint64) { replayState = was }(replayState)"},
