@@ -26,15 +26,25 @@ func TestPrimaryThatWasPausedTakesNoWriteAfterATakeover(t *testing.T) {
 	s := d.startStandby()
 	require.NoError(t, c.Nodes[0].Pause())
 	s.run("waybill standby promote")
+	write := func() string {
+		resp, err := http.Post(c.ConsoleURL()+"/v1/txn", "application/json", strings.NewReader(`{"then":[{"put":{"key":"late","value":"lost"}}]}`))
+		if err != nil {
+			return err.Error()
+		}
+		defer resp.Body.Close()
+		answer, _ := io.ReadAll(resp.Body)
+		return string(answer)
+	}
 	var writers sync.WaitGroup
 	for range 6 {
 		writers.Go(func() {
-			resp, err := http.Post(c.ConsoleURL()+"/v1/txn", "application/json", strings.NewReader(`{"then":[{"put":{"key":"late","value":"lost"}}]}`))
-			if assert.NoError(t, err) {
-				defer resp.Body.Close()
-				answer, _ := io.ReadAll(resp.Body)
-				assert.Contains(t, string(answer), "read_only")
+			answer := write()
+			// After a long pause the node starts afresh, and until then asks its callers to try again.
+			for tries := 0; tries < 300 && strings.Contains(answer, `"code":"unavailable"`); tries++ {
+				time.Sleep(100 * time.Millisecond)
+				answer = write()
 			}
+			assert.Contains(t, answer, "read_only")
 		})
 	}
 	time.Sleep(500 * time.Millisecond) // The requests queue up. Any that come later must be refused too.
