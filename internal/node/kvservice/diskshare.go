@@ -30,7 +30,8 @@ type diskShare struct {
 
 // note is told how long a client's read took that could not be served from memory.
 func (d *diskShare) note(took time.Duration) {
-	if d.reads.Add(1); took >= lateRead {
+	d.reads.Add(1)
+	if took >= lateRead {
 		d.late.Add(1)
 	}
 }
