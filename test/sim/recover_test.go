@@ -378,3 +378,22 @@ func TestRecoveryEndsOnlyTheIndexesOverItsRanges(t *testing.T) {
 		require.Equal(t, 3, s.countAt("Oslo"))
 	})
 }
+
+func TestRecoveredStandbyFollowsOn(t *testing.T) {
+	onHitStage(t, false, func(s stage) {
+		primary := s.secondSite(newDice(*stageSeed + 1<<32))
+		defer primary.close()
+		apply := func(key string) {
+			primary.write(waybill.NewTxn().Put([]byte("a/"+key), nil).Put([]byte("s/"+key), nil))
+			s.awaitApplied(primary.link(waybill.BackupOptions{}).End)
+		}
+		primary.link(waybill.BackupOptions{})
+		s.follow()
+		apply("before")
+		s.placeForLoss(false)
+		s.loseAfter(func() { apply("lost") })
+		require.True(t, s.recoverPair().Standby)
+		apply("after")
+		require.Equal(t, primary.fingerprint(0), s.fingerprint(0))
+	})
+}

@@ -95,7 +95,8 @@ func NewGate(file File) (*Gate, error) {
 	g := &Gate{file: file}
 	g.replaced, g.replace = context.WithCancel(context.Background())
 	order, err := file.Load()
-	if g.order.Store(cmp.Or(order, &Order{})); order != nil && order.Done == 0 {
+	g.order.Store(cmp.Or(order, &Order{}))
+	if order != nil && order.Done == 0 {
 		g.closeFor(*order, "it has yet to reach the cluster's own tables")
 	}
 	return g, err
