@@ -25,6 +25,7 @@ func crashBesideBadTable(c *Cluster, replicated bool) {
 	c.Must(step(wire.ImportStep_BEGIN, nil))
 	time.Sleep(5 * time.Second)
 	putBack := c.CopyEngine(1)
+	c.GetPermits("a")
 	c.Cut(1, !replicated)
 	c.Start(1, step(wire.ImportStep_INGEST, rows.Append(nil, rows.Entry{Key: Key("i"), Value: value})))
 	time.Sleep(100 * time.Millisecond)

@@ -57,7 +57,14 @@ func TestRequestToAPeerEndsOnceWhateverHappens(t *testing.T) {
 		answered bool
 		within   time.Duration
 	}{
-		"slow": {func(c *Cluster) { c.Lag(2, 400*time.Millisecond) }, true, time.Second},
+		"slow": {func(c *Cluster) {
+			c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+				if from == 1 && isParcel(m) {
+					time.AfterFunc(400*time.Millisecond, func() { c.Store(2).Deliver(1, []*wire.RangeMessage{m}) })
+				}
+				return from != 1 || !isParcel(m)
+			})
+		}, true, time.Second},
 		"late": {func(c *Cluster) { c.Lag(2, 3*time.Second) }, false, 2 * time.Second},
 		"lost": {func(c *Cluster) {
 			c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool { return !isParcel(m) })

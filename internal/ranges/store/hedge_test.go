@@ -35,7 +35,6 @@ func requireDeclined(c *Cluster, store wire.StoreID, req *wire.Request) {
 // onHedgedRange has "k" hold "old" on three or five voters, of which the first is the holder.
 func onHedgedRange(t *testing.T, voters int, test func(*Cluster)) {
 	Run(t, voters, func(c *Cluster) {
-		c.AllowHedges()
 		for id := wire.StoreID(4); int(id) <= voters; id++ {
 			c.ChangeReplicas("k", id, 0)
 		}
@@ -139,7 +138,6 @@ func TestReplicaInDoubtTakesNoPartInAHedgedRead(t *testing.T) {
 // H1.
 func TestOddReplicaAnswersNoHedgedRead(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
-		c.AllowHedges()
 		spoil(c)
 		judge(c, 3, true)
 		require.Equal(t, "right", Value(c.Must(Get(oddKey, 0))))
@@ -246,7 +244,6 @@ func TestFollowerLeavesUndecidedKeysToTheHolder(t *testing.T) {
 // H5.
 func TestFollowerOfAStandbyAnswersNoHedgedRead(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
-		c.AllowHedges()
 		time.Sleep(time.Second)
 		now := followerAnswers(c, 2, Get("a", 0)).Timestamp
 		c.Must(&wire.Request{Key: keys.Users.Start, End: keys.Users.End, ImportStep: &wire.ImportStep{Import: 1, Created: now, Step: wire.ImportStep_FOLLOW}})
@@ -282,6 +279,7 @@ func TestFollowerAnswersNoReadOfCollectedHistory(t *testing.T) {
 func TestShownWriteOutlastsAnOldDiskThatItsHolderNeverHeard(t *testing.T) {
 	onHedgedRange(t, 3, func(c *Cluster) {
 		putBack := c.CopyDisk(2)
+		c.GetPermits("k")
 		c.SetHeartbeatFilter(func(from, _ wire.StoreID, _ *wire.Heartbeat) bool { return from != 2 })
 		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool {
 			return to == 2 || m.Kind == wire.RangeMessage_ASK && to == 1

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ func TestLostHoldersRangesServeWithinThreeSeconds(t *testing.T) {
 func TestCutOffHolderGivesUpItsCommitsWhenItStepsDown(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
 		time.Sleep(time.Second)
+		c.GetPermits("k")
 		c.Cut(1, true)
 		cut := time.Now()
 		require.True(t, api.HasCode((<-c.Start(1, Put("k", "v"))).Err(), api.Code_OUTCOME_UNKNOWN))
@@ -91,11 +93,15 @@ func TestIdleRangesSendNothing(t *testing.T) {
 		c.Must(Put("k", "v"))
 		c.Transfer("k", 2)
 		time.Sleep(time.Second)
+		var reading atomic.Bool
 		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
-			t.Errorf("store %d sent %v", from, m)
+			if m.Permit == nil || !reading.Load() {
+				t.Errorf("store %d sent %v", from, m)
+			}
 			return true
 		})
 		time.Sleep(time.Minute)
+		reading.Store(true)
 		require.Equal(t, "v", Value(<-c.Start(2, Get("k", 0))))
 		c.SetFilter(nil)
 	})

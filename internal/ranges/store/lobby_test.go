@@ -21,6 +21,7 @@ func TestCallsThatMeetAHandoffWaitWithoutGoroutines(t *testing.T) {
 				const gets = 100
 				c.Transfer("k", 1)
 				time.Sleep(time.Second)
+				c.GetPermits("k")
 				c.Stall(1, true)
 				answers := make(chan *wire.Response, 1+gets)
 				// Any goroutine that is started here inherits the label.

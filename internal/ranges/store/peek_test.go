@@ -24,6 +24,8 @@ func TestPeekIsTrackedLikeAnyRead(t *testing.T) {
 		c.Must(Put("k", "old"))
 		c.Must(Get("k", 0))
 		time.Sleep(time.Second)
+		c.GetPermits("k")
+		time.Sleep(10 * time.Millisecond)
 		value, at := peek(c, "k")
 		require.Equal(t, "old", value)
 		c.Skew(-200*time.Millisecond, 1)

@@ -79,7 +79,6 @@ const (
 
 func (p *permitChurn) play() {
 	keys := []string{"k", "p"}
-	p.AllowHedges()
 	p.Split("m")
 	for id := range wire.StoreID(p.voters) {
 		p.Skew(time.Duration(p.random.IntN(2))*-200*time.Millisecond, id+1)

@@ -18,7 +18,6 @@ import (
 // onPermittedRange has "k" hold "old" on three or five voters, of which the first is the holder. It has no permit left.
 func onPermittedRange(t *testing.T, voters int, test func(*Cluster)) {
 	Run(t, voters, func(c *Cluster) {
-		c.SetPermits(true)
 		for id := wire.StoreID(4); int(id) <= voters; id++ {
 			c.ChangeReplicas("k", id, 0)
 		}
@@ -235,7 +234,7 @@ func TestLeaseFromBeforePermitsIsOustedSafely(t *testing.T) {
 		c.SetFilter(nil)
 	}
 	t.Run("read", func(t *testing.T) {
-		Run(t, 3, func(c *Cluster) {
+		RunOnSupport(t, 3, func(c *Cluster) {
 			c.Must(Put("k", "old"))
 			takeUpPermits(c)
 			mustOust(c, Put("k", "new"))
@@ -243,7 +242,7 @@ func TestLeaseFromBeforePermitsIsOustedSafely(t *testing.T) {
 		})
 	})
 	t.Run("early vote", func(t *testing.T) {
-		Run(t, 3, func(c *Cluster) {
+		RunOnSupport(t, 3, func(c *Cluster) {
 			dropAppendsTo(c, 2, 3)
 			until := c.Must(partThatReads(c)).VoteUntil
 			require.Greater(t, until, hlc.Add(hlc.Timestamp(time.Now().UnixNano()), 400*time.Millisecond))
@@ -255,7 +254,7 @@ func TestLeaseFromBeforePermitsIsOustedSafely(t *testing.T) {
 
 // L12: the setting has reached only the followers.
 func TestLeaseThatNeedsNoPermitsIsNotOusted(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
+	RunOnSupport(t, 3, func(c *Cluster) {
 		c.Store(2).SetPermits(true)
 		c.Store(3).SetPermits(true)
 		c.Cut(1, true)

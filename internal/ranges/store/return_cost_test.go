@@ -76,8 +76,9 @@ func TestStoreThatHasLostItsLastSplitsGetsThemBackSoon(t *testing.T) {
 	})
 }
 
+// The filter would charge each permit that rides in a packet as a message of its own, and that takes half as long again.
 func TestStarvedStoresTakeOneBackThatHasLostItsLastSplits(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
+	RunOnSupport(t, 3, func(c *Cluster) {
 		splitInto(c, 300)
 		loseFirstStore(c)
 		messages, slowest := returnToStarved(c, 3*time.Millisecond)

@@ -76,7 +76,7 @@ func (h history) branch(t *testing.T, name string, depth int) {
 
 // play reports whether the interrupted move lasted until the given one of its moments.
 func (h history) play(t *testing.T, e ending, moment int) (reached bool) {
-	Run(t, h.opening.stores, func(c *Cluster) {
+	RunOnSupport(t, h.opening.stores, func(c *Cluster) {
 		c.T.Cleanup(func() {
 			if c.T.Failed() && h.interrupted >= 0 {
 				c.T.Log("interrupted at moment", moment)

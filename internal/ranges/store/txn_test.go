@@ -76,6 +76,7 @@ func TestChangedReadsConflict(t *testing.T) {
 // X5: a condition that fails on a write in flight is not reported unless that write applies.
 func TestFailureFromLostWriteIsNotReported(t *testing.T) {
 	Run(t, 3, func(c *Cluster) {
+		c.GetPermits("k")
 		c.Cut(1, true)
 		lost := c.Start(1, Put("k", "lost"))
 		create := Put("k", "created")

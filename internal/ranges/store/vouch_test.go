@@ -20,7 +20,7 @@ func TestUnvouchedReplicaAcknowledgesNothing(t *testing.T) {
 		c.Transfer("k", 3)
 		route := c.Route("k")
 		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
-			if from == 2 && consensus.PurposeOf(m) != consensus.Ballot {
+			if from == 2 && m.Permit == nil && consensus.PurposeOf(m) != consensus.Ballot {
 				c.T.Errorf("store 2 sent %v", m)
 			}
 			return true

@@ -92,11 +92,18 @@ type process struct {
 }
 
 // Run calls test with n stores, of which the first three each have a replica of every range, and the
-// first holds all leases.
-func Run(t *testing.T, n int, test func(*Cluster)) {
+// first holds all leases. They have permits and hedged reads, as a cluster has by default.
+func Run(t *testing.T, n int, test func(*Cluster)) { run(t, n, true, test) }
+
+// RunOnSupport is Run for stores that have had neither permits nor hedged reads so far, as before an upgrade is finished.
+func RunOnSupport(t *testing.T, n int, test func(*Cluster)) { run(t, n, false, test) }
+
+func run(t *testing.T, n int, quick bool, test func(*Cluster)) {
 	bubble.Test(t, func(t *testing.T) {
 		c := &Cluster{T: t}
 		c.rangeID.Store(keys.FirstFreeRangeID)
+		c.permits.Store(quick)
+		c.hedging.Store(quick)
 		for id := range wire.StoreID(n) {
 			c.nodes = append(c.nodes, &node{id: id + 1, fs: crashfs.New()})
 		}
@@ -202,6 +209,9 @@ func (c *Cluster) SetPermits(on bool) {
 		}
 	}
 }
+
+// GetPermits has the holder of a key ask for permits. An idle one has none, and proposes nothing if it is then cut off.
+func (c *Cluster) GetPermits(key string) { c.Must(Get(key, 0)) }
 
 // Running reports whether a store has been started since its last stop or crash.
 func (c *Cluster) Running(id wire.StoreID) bool { return c.node(id).running.Load() != nil }
