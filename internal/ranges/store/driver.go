@@ -13,6 +13,9 @@ const (
 	stepEvents = 32
 	// A long iteration does not keep its writes and messages for more than so many steps.
 	stepsPerSync = 32
+	// While events are left, urgent ones get a sync and packets of their own only once in promptGap. In a failover nearly every
+	// step has one, and a loop that paid for each would fall behind, which makes yet more ranges urgent.
+	promptGap = time.Millisecond
 	// stepBytes bounds the entries that are read or staged together, but for the last replica's. Each range has its own bound,
 	// but a store that catches up, or helps another to, has a backlog in all of them at once.
 	stepBytes = 8 << 20
@@ -26,6 +29,9 @@ type driver struct {
 	polled   []*replica.Replica
 	outgoing replica.Outgoing
 	batch    *mvcc.Batch
+	// prompted is when the outgoing last went at once. crowded says that events are left after this step.
+	prompted time.Duration
+	crowded  bool
 }
 
 func newDriver(s *Store) *driver { return &driver{store: s, batch: s.cfg.Engine.NewBatch()} }
@@ -57,6 +63,7 @@ func (d *driver) step(limit int, prompt bool) (more bool) {
 		d.events, urgent, left = l.inbox.take(d.events, max(limit-len(d.events), 0))
 		prompt, more = prompt || urgent, more || left
 	}
+	d.crowded = more
 	for rest := d.handle(d.events); len(rest) > 0 && d.store.ctx.Err() == nil; {
 		d.settle(true)
 		if d.store.ctx.Err() == nil {
@@ -101,7 +108,11 @@ func (d *driver) handle(events []event) (rest []event) {
 func (d *driver) settle(prompt bool) {
 	for slices.ContainsFunc(d.loops, func(l *loop) bool { return len(l.dirty) > 0 }) && d.store.ctx.Err() == nil {
 		now := d.poll()
-		d.store.beat.add(&d.outgoing, prompt || d.outgoing.Urgent)
+		atOnce := (prompt || d.outgoing.Urgent) && (!d.crowded || now >= d.prompted+promptGap)
+		if atOnce {
+			d.prompted = now
+		}
+		d.store.beat.add(&d.outgoing, atOnce)
 		if err := d.apply(now); err != nil {
 			d.fail(err)
 		}

@@ -41,6 +41,8 @@ type inbox struct {
 	ordinary        []event
 	taken, admitted int
 	bytes           int
+	// queued counts the ordinary events that are left, by a hash of their ranges.
+	queued [1021]int32
 	// fresh says that events have come since the last were admitted.
 	fresh bool
 }
@@ -63,17 +65,30 @@ func (in *inbox) add(events []event) (first bool) {
 			in.urgent = append(in.urgent, e)
 		} else {
 			in.ordinary = append(in.ordinary, e)
+			*in.count(e.replica)++
 		}
 	}
 	first, in.fresh = !in.fresh, true
 	return first
 }
 
+func (in *inbox) count(r *replica.Replica) *int32 {
+	if r == nil {
+		return &in.queued[0]
+	}
+	return &in.queued[r.ID().Range%uint64(len(in.queued))]
+}
+
 // hasten makes a replica's ordinary events urgent.
 func (in *inbox) hasten(r *replica.Replica) {
+	count := in.count(r)
+	if *count == 0 {
+		return
+	}
 	left := slices.DeleteFunc(in.ordinary[in.taken:], func(e event) bool {
 		if e.replica == r {
 			in.urgent = append(in.urgent, e)
+			*count--
 		}
 		return e.replica == r
 	})
@@ -102,6 +117,9 @@ func (in *inbox) take(buffer []event, limit int) (events []event, urgent, more b
 	defer in.mu.Unlock()
 	taken := in.ordinary[in.taken:][:min(in.admitted, limit)]
 	events, urgent = append(append(buffer, in.urgent...), taken...), len(in.urgent) > 0
+	for i := range taken {
+		*in.count(taken[i].replica)--
+	}
 	clear(in.urgent)
 	clear(taken)
 	in.urgent, in.taken, in.admitted = in.urgent[:0], in.taken+len(taken), in.admitted-len(taken)
