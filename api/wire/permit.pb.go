@@ -21,15 +21,19 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// PermitNote is what one store says to another about permits. Its parts are independent. Times are in nanoseconds.
+// PermitNote is what one store says to another about permits. Times are in nanoseconds.
 type PermitNote struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *PermitRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Answer  *PermitAnswer          `protobuf:"bytes,2,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The sender wants a sign of life at once.
 	Hail bool `protobuf:"varint,3,opt,name=hail,proto3" json:"hail,omitempty"`
-	// The sender is watching this store, and may soon ask for a vote against it.
-	Suspect       uint32 `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// The sender is watching this store, and may soon ask for a vote against it. Such a note has nothing else.
+	Suspect uint32 `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// The sender has found the receiver silent, and still hears nothing of it.
+	Deaf bool `protobuf:"varint,5,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	// How long the oldest message has waited for the sender's loops, or zero if that is brief.
+	Backlog       int64 `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +92,20 @@ func (x *PermitNote) GetHail() bool {
 func (x *PermitNote) GetSuspect() uint32 {
 	if x != nil {
 		return x.Suspect
+	}
+	return 0
+}
+
+func (x *PermitNote) GetDeaf() bool {
+	if x != nil {
+		return x.Deaf
+	}
+	return false
+}
+
+func (x *PermitNote) GetBacklog() int64 {
+	if x != nil {
+		return x.Backlog
 	}
 	return 0
 }
@@ -335,13 +353,15 @@ var File_api_wire_permit_proto protoreflect.FileDescriptor
 
 const file_api_wire_permit_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/permit.proto\x12\fwaybill.wire\"\xa5\x01\n" +
+	"\x15api/wire/permit.proto\x12\fwaybill.wire\"\xd3\x01\n" +
 	"\n" +
 	"PermitNote\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.waybill.wire.PermitRequestR\arequest\x122\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1a.waybill.wire.PermitAnswerR\x06answer\x12\x12\n" +
 	"\x04hail\x18\x03 \x01(\bR\x04hail\x12\x18\n" +
-	"\asuspect\x18\x04 \x01(\rR\asuspect\"\x9b\x01\n" +
+	"\asuspect\x18\x04 \x01(\rR\asuspect\x12\x12\n" +
+	"\x04deaf\x18\x05 \x01(\bR\x04deaf\x12\x18\n" +
+	"\abacklog\x18\x06 \x01(\x03R\abacklog\"\x9b\x01\n" +
 	"\rPermitRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x16\n" +

@@ -66,10 +66,14 @@ func (s *steady) elect(m *wire.RangeMessage) bool {
 	return true
 }
 
+// outruns reports whether this log is longer than a candidate's.
+func (s *steady) outruns(request *wire.RangeMessage) bool {
+	return cmp.Or(cmp.Compare(request.LogTerm, s.last.Term), cmp.Compare(request.Index, s.last.Index)) < 0
+}
+
 // grant gives or promises a vote in a new term, to a candidate whose log is as long as this one.
 func (s *steady) grant(request *wire.RangeMessage) bool {
-	behind := cmp.Or(cmp.Compare(request.LogTerm, s.last.Term), cmp.Compare(request.Index, s.last.Index)) < 0
-	if s.role != following || request.Term <= s.state.Term || behind {
+	if s.role != following || request.Term <= s.state.Term || s.outruns(request) {
 		return false
 	}
 	if isPreVote(request) {

@@ -116,14 +116,19 @@ func (g *Group) Status() Status {
 // Steady reports whether the group is.
 func (g *Group) Steady() bool { return g.node == nil }
 
+// Outpaced reports whether a steady leader's followers have committed an entry that is not yet durable here.
+func (g *Group) Outpaced() bool {
+	return g.node == nil && g.steady.role == leading && g.steady.state.Commit > g.steady.synced
+}
+
 // step ignores Raft's refusals, which are all of messages that may just as well have been lost.
 func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
 // Step takes a message from another replica.
 func (g *Group) Step(m *wire.RangeMessage) {
 	if s := &g.steady; g.node == nil {
-		handled := false
-		if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {
+		handled := s.ignores(m)
+		if !handled && raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {
 			handled = s.succeed(m, g.machine.State.Range)
 		}
 		if !handled {

@@ -52,6 +52,21 @@ func (s *steady) succeed(order *wire.RangeMessage, d *wire.Descriptor) bool {
 	return true
 }
 
+// ignores reports whether a successor drops a message that etcd's Raft would only refuse or drop. To start a node for that
+// would end its election. A store that returns sends such messages in all its ranges.
+func (s *steady) ignores(m *wire.RangeMessage) bool {
+	switch t := raftpb.MessageType(m.Type); {
+	case s.role != succeeding:
+		return false
+	case AsksForVote(m):
+		return m.Term <= s.state.Term || IsPoll(m) && s.outruns(m)
+	case t == raftpb.MsgPreVoteResp:
+		return m.Term <= s.state.Term
+	default:
+		return t == raftpb.MsgTimeoutNow && m.Term < s.state.Term
+	}
+}
+
 // countVote takes the last leader's vote. A candidate that began the term by its own campaign has compared no logs, and must not.
 func (s *steady) countVote(m *wire.RangeMessage) {
 	if s.role == succeeding && m.Handoff && s.pairing.term != s.state.Term {

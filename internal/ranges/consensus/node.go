@@ -35,7 +35,7 @@ func (g *Group) startNode(state raftlog.HardState) (err error) {
 		StepDownOnRemoval:           true,
 		MaxSizePerMsg:               maxAppendBytes,
 		MaxCommittedSizePerReady:    maxUnappliedBytes,
-		MaxInflightMsgs:             256,
+		MaxInflightMsgs:             32,
 		MaxInflightBytes:            8 << 20,
 		Logger:                      quiet{},
 	})

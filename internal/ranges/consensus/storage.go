@@ -11,6 +11,10 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
+// mostSentAtOnce bounds the stored entries of one message. Raft fills a follower's whole window in one step, and each entry
+// may take a read of the disk, for which the loop's other ranges wait.
+const mostSentAtOnce = 64
+
 // storage shows Raft a group's part of the shared log.
 type storage struct {
 	*raftlog.Group
@@ -35,7 +39,7 @@ func (s storage) LastIndex() (uint64, error)  { return s.Group.LastIndex(), nil 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	read := s.Outline
 	if s.sending() {
-		read = s.Group.Entries
+		read, hi = s.Group.Entries, min(hi, lo+mostSentAtOnce)
 	}
 	entries, err := read(lo, hi, maxBytes)
 	if !api.HasCode(err, api.Code_DAMAGED) {

@@ -55,6 +55,10 @@ type Backing struct {
 	permitted Report
 	// revoked are the last that this replica has revoked, the latest first, with bounds on the reads that it allowed them.
 	revoked [2]Report
+	// skipped is the last terms that it has gone past without backing them.
+	skipped struct{ after, before uint64 }
+	// voucher is the lease whose holder took it out of doubt.
+	voucher Report
 }
 
 // NewBacking returns the state of a replica that has promised nothing.
@@ -79,6 +83,7 @@ func (b *Backing) Back(leader ID) uint64 {
 		return 0
 	}
 	b.current, b.latest = promise{leader, epoch}, max(b.latest, leader.Term)
+	b.skipped.before = min(b.skipped.before, leader.Term)
 	for i := range b.revoked {
 		if b.revoked[i].Lease == leader {
 			b.revoked[i] = Report{}
@@ -117,7 +122,9 @@ func (b *Backing) Revoke(revoke func(epoch, term uint64) (ceiling hlc.Timestamp,
 	}
 	ceiling, ok := revoke(p.epoch, p.Term)
 	if ok {
-		b.current = promise{}
+		// An earlier run may have given permits after the claim was sent. All were under the ceilings of its support.
+		ended, _ := b.peers(p.Holder).Ceilings()
+		b.current, ceiling = promise{}, max(ceiling, ended)
 		b.revoked = [...]Report{{Lease: p.ID, Ceiling: max(ceiling, b.permitted.Ceiling)}, b.revoked[0]}
 	}
 	return ok
@@ -128,16 +135,23 @@ func (b *Backing) Revoked(id ID) bool {
 	return id.Term != 0 && slices.ContainsFunc(b.revoked[:], func(r Report) bool { return r.Lease == id })
 }
 
-// Disown is for a replica that is out of doubt. It reports whether the replica has no part left in a lease, and can do better than
+// Disowns is for a replica that is out of doubt. It reports whether the replica has no part left in a lease, and can do better than
 // to report its support's ceiling. One that has backed only earlier terms since it started has allowed that lease nothing.
-func (b *Backing) Disown(id ID) (disowned bool) {
-	if b.Revoked(id) || id.Term <= b.over {
-		return true
+func (b *Backing) Disowns(id ID) bool {
+	return b.Revoked(id) || id.Term <= b.over || b.latest != 0 && b.latest < id.Term
+}
+
+// SkipTo is for a replica that is out of doubt, and about to back a term. It has no part in the leases since the last that it backed.
+func (b *Backing) SkipTo(term uint64) {
+	if b.latest != 0 && b.latest+1 < term {
+		b.skipped.after, b.skipped.before = b.latest, term
 	}
-	if disowned = b.latest != 0 && b.latest < id.Term; disowned {
-		b.revoked = [...]Report{{Lease: id}, b.revoked[0]}
-	}
-	return disowned
+}
+
+// Answer makes the replica answer for all that a lease may have served up to a ceiling. Its holder has vouched for the replica,
+// whose reports now count for what an earlier run has forgotten (L14).
+func (b *Backing) Answer(id ID, ceiling hlc.Timestamp) {
+	b.voucher = Report{Lease: id, Ceiling: ceiling}
 }
 
 // Released notes that a store has stopped serving for good in a term and all before it (L10).
@@ -176,6 +190,12 @@ func (b *Backing) Report(prior ID) Report {
 		if revoked.Lease == prior {
 			report.Ceiling = min(report.Ceiling, revoked.Ceiling)
 		}
+	}
+	if b.skipped.after < prior.Term && prior.Term < b.skipped.before {
+		report.Ceiling = 0
+	}
+	if b.voucher.Lease == prior {
+		report.Ceiling = max(report.Ceiling, b.voucher.Ceiling)
 	}
 	return report
 }

@@ -123,20 +123,59 @@ func TestReportOnARevokedLeaseIsThatOfItsPermits(t *testing.T) {
 	p, lease := newPeers(), ID{1, 5}
 	b := NewBacking(p.find)
 	*p[1] = fakePeer{epoch: 2, current: 100}
-	upTo := func(ceiling hlc.Timestamp) func(_, _ uint64) (hlc.Timestamp, bool) {
-		return func(_, _ uint64) (hlc.Timestamp, bool) { return ceiling, true }
-	}
 	b.Back(lease)
-	require.False(t, b.Revoke(upTo(20)), "it has not said that it needs permits")
+	require.False(t, b.Revoke(revoking(20)), "it has not said that it needs permits")
 	b.Permits(lease, 30)
-	require.True(t, b.Revoke(upTo(20)))
+	require.True(t, b.Revoke(revoking(20)))
 	require.False(t, bound(&b))
 	require.Equal(t, hlc.Timestamp(30), b.Report(lease).Ceiling)
 
 	b.Back(lease)
 	require.Equal(t, hlc.Timestamp(100), b.Report(lease).Ceiling)
-	require.True(t, b.Revoke(upTo(40)))
+	require.True(t, b.Revoke(revoking(40)))
 	require.Equal(t, hlc.Timestamp(40), b.Report(lease).Ceiling)
+}
+
+func revoking(ceiling hlc.Timestamp) func(_, _ uint64) (hlc.Timestamp, bool) {
+	return func(_, _ uint64) (hlc.Timestamp, bool) { return ceiling, true }
+}
+
+// L14: the claim was sent before an earlier run of this store gave its last permits.
+func TestReportCoversThePermitsOfEarlierRuns(t *testing.T) {
+	p, lease := newPeers(), ID{1, 5}
+	b := NewBacking(p.find)
+	*p[1] = fakePeer{epoch: 2, ended: 50, current: 100}
+	b.Back(lease)
+	b.Permits(lease, 30)
+	require.True(t, b.Revoke(revoking(0)))
+	require.Equal(t, hlc.Timestamp(50), b.Report(lease).Ceiling)
+}
+
+// L14: the replica was in a later term when it was vouched for, and so never backed its voucher.
+func TestReportCoversWhatAVoucherHadServed(t *testing.T) {
+	p, lease := newPeers(), ID{1, 5}
+	b := NewBacking(p.find)
+	*p[1] = fakePeer{epoch: 2, ended: 10, current: 100}
+	b.Back(ID{3, 4})
+	b.Answer(lease, 70)
+	b.Superseded(6)
+	b.SkipTo(6)
+	b.Back(ID{2, 6})
+	require.Equal(t, hlc.Timestamp(70), b.Report(lease).Ceiling)
+}
+
+func TestLeaseThatWasNeverBackedWasAllowedNothing(t *testing.T) {
+	p := newPeers()
+	b := NewBacking(p.find)
+	*p[1] = fakePeer{epoch: 2, ended: 10, current: 100}
+	b.SkipTo(4)
+	b.Back(ID{1, 4})
+	require.Equal(t, hlc.Timestamp(10), b.Report(ID{1, 3}).Ceiling, "an earlier run may have backed that")
+	b.Superseded(7)
+	b.SkipTo(7)
+	b.Back(ID{2, 7})
+	require.Equal(t, hlc.Timestamp(100), b.Report(ID{1, 4}).Ceiling)
+	require.Zero(t, b.Report(ID{1, 6}).Ceiling)
 }
 
 // L3, L4.

@@ -192,6 +192,11 @@ func Majority(d *wire.Descriptor, has func(wire.StoreID) bool) bool {
 	}) == 1
 }
 
+// Needed returns how long it takes for a majority of the range to have answered, if each store takes some time.
+func Needed(d *wire.Descriptor, takes func(wire.StoreID) time.Duration) time.Duration {
+	return -time.Duration(reached(d, func(i int) int64 { return -int64(takes(d.Replicas[i].Store)) }))
+}
+
 // reached returns the highest value that a majority of voters reach: both majorities while joint. It gives value a replica's index.
 func reached(d *wire.Descriptor, value func(int) int64) int64 {
 	return reachedAmong(len(d.Replicas), func(i int) wire.Replica_Role { return d.Replicas[i].Role }, value)

@@ -93,6 +93,8 @@ type peer struct {
 	grant   Grant
 	granted bool // the grant had not run out when last looked at
 	lost    bool
+	// slowWrite is when it last told of one that took slowWriteTime, or zero.
+	slowWrite time.Duration
 	// metAt is when the session opened.
 	metAt time.Duration
 	// promise is that of the incarnation last heard, or nil.

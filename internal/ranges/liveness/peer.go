@@ -26,14 +26,14 @@ type Peer struct {
 
 // A view is an immutable copy of what the machine knows of a peer.
 type view struct {
-	grant    Grant
-	support  support
-	seen     *seenPosition
-	admitted bool
-	metAt    time.Duration
-	lost     bool
-	slow     bool
-	promise  *wire.Promise
+	grant            Grant
+	support          support
+	seen             *seenPosition
+	admitted         bool
+	metAt, slowWrite time.Duration
+	lost             bool
+	slow             bool
+	promise          *wire.Promise
 
 	wentBack, lostKnowing hlc.Timestamp
 	unheard               []wire.StoreID
@@ -41,7 +41,7 @@ type view struct {
 
 func (p *Peer) publish(from *peer) {
 	p.view.Store(&view{
-		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), metAt: from.metAt, promise: from.promise,
+		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), metAt: from.metAt, slowWrite: from.slowWrite, promise: from.promise,
 		lost: from.lost, wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard, slow: from.session.request.GetVitals().GetSlow(),
 	})
 }

@@ -71,6 +71,9 @@ func (m *machine) onRequest(now instant, p *peer, h *wire.Heartbeat) {
 	}
 	if known || m.meet(now, p, h) {
 		s.request, s.receivedAt = r, now.mono
+		if time.Duration(r.WriteTime) >= slowWriteTime {
+			p.slowWrite = now.mono
+		}
 		m.notePromise(p, r.Promise)
 		m.heedStarts(now, r.Starts)
 		m.vigil.merge(now, r.Vigil)

@@ -70,3 +70,12 @@ func (t *Table) Slow() bool { return t.slow.Load() }
 
 // Slow reports whether the peer last said that it should hold no lease.
 func (p *Peer) Slow() bool { return p.view.Load().slow }
+
+// A disk is quick unless a write has taken slowWriteTime within quickAfter.
+const slowWriteTime, quickAfter = 50 * time.Millisecond, 5 * time.Second
+
+// QuickDisk reports whether the peer's is, by what it has told.
+func (p *Peer) QuickDisk(now time.Duration) bool {
+	last := p.view.Load().slowWrite
+	return last == 0 || now >= last+quickAfter
+}

@@ -22,6 +22,7 @@ import (
 
 // Config is what a book needs of its store.
 type Config struct {
+	Self    wire.StoreID
 	Clock   *hlc.Clock
 	Mono    func() time.Duration
 	Support lease.Peers
@@ -32,6 +33,8 @@ type Config struct {
 	Revoked func(rangeID, term uint64)
 	// Arrived is called after a channel from Arrival has closed.
 	Arrived func()
+	// Backlog, if set, returns how long the oldest event has waited for the store's loops.
+	Backlog func() time.Duration
 }
 
 // Book is one store's permits, in both directions.
@@ -62,12 +65,16 @@ type Pair struct {
 	support lease.Peer
 
 	held atomic.Pointer[lease.Permit]
-	// heard is when anything last came from the store.
-	heard atomic.Int64
+	// came is when anything last came from the store, and heard when that last counted. It does not while the store is deaf to this one.
+	came, heard atomic.Int64
+	deaf        atomic.Bool
+	backlog     atomic.Pointer[backlog]
+	// noted is when the last note came, or was asked for.
+	noted atomic.Int64
 	// askAgain is the time before which another prompt request would be of no use.
 	askAgain atomic.Int64
-	// asking and watched say that the book's task has work here, and owing that an answer waits for a packet.
-	asking, watched, owing atomic.Bool
+	// asking, hailing and watched say that the book's task has work here, and owing that an answer waits for a packet.
+	asking, hailing, watched, owing atomic.Bool
 
 	mu     sync.Mutex
 	taking taking
@@ -131,9 +138,16 @@ func (b *Book) Rider(to wire.StoreID) *wire.PermitNote {
 		request = p.request(now, false)
 	}
 	if answer := p.takeAnswer(now); answer != nil || request != nil {
-		return &wire.PermitNote{Request: request, Answer: answer}
+		return p.sign(&wire.PermitNote{Request: request, Answer: answer}, now)
 	}
 	return nil
+}
+
+// sign adds to a note how this store is doing. It needs p.mu.
+func (p *Pair) sign(note *wire.PermitNote, now time.Duration) *wire.PermitNote {
+	note.Deaf = p.watch.silent && now >= time.Duration(p.came.Load())+deafTime
+	note.Backlog = int64(p.book.ownBacklog())
+	return note
 }
 
 // Receive takes a note that another store has given to Send or, if spare, to Spare.
@@ -142,20 +156,26 @@ func (b *Book) Receive(from wire.StoreID, note *wire.PermitNote, spare bool) {
 	if spare {
 		answer = b.cfg.Spare
 	}
+	if suspect := note.GetSuspect(); suspect != 0 {
+		b.Watch(suspect, nil, func(bool) {})
+		return
+	}
+	p.noteBacklog(time.Duration(note.GetBacklog()))
+	if wasDeaf := p.deaf.Swap(note.GetDeaf()); wasDeaf {
+		b.Heard(from)
+	}
 	if a := note.GetAnswer(); a != nil {
 		p.accept(a, spare)
 	}
-	if r := note.GetRequest(); r != nil {
+	if r := note.GetRequest(); r != nil && !note.Deaf {
 		p.grant(r)
 	}
 	if note.GetHail() || note.GetRequest().GetPrompt() {
 		p.mu.Lock()
-		reply := &wire.PermitNote{Answer: p.takeAnswer(b.cfg.Mono())}
+		now := b.cfg.Mono()
+		reply := p.sign(&wire.PermitNote{Answer: p.takeAnswer(now)}, now)
 		p.mu.Unlock()
 		answer(from, reply)
-	}
-	if suspect := note.GetSuspect(); suspect != 0 {
-		b.Watch(suspect, nil, func(bool) {})
 	}
 }
 
@@ -170,6 +190,9 @@ func (b *Book) run() {
 	for _, p := range pairs {
 		if p.asking.Load() {
 			p.askNow()
+		}
+		if p.hailing.Load() && p.hailing.Swap(false) {
+			p.hail()
 		}
 		if p.watched.Load() {
 			p.look()

@@ -81,7 +81,7 @@ func (p *Pair) askNow() {
 	askedAtOnce.Hit()
 	p.mu.Lock()
 	now := p.book.cfg.Mono()
-	note := &wire.PermitNote{Request: p.request(now, true), Answer: p.takeAnswer(now)}
+	note := p.sign(&wire.PermitNote{Request: p.request(now, true), Answer: p.takeAnswer(now)}, now)
 	t := &p.taking
 	unanswered := t.prompted != 0
 	spare := (unanswered || t.bySpare) && now >= t.spared+p.length()/spareShare

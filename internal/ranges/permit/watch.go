@@ -26,6 +26,9 @@ const (
 	// hears, the network may have stood still, and the others have one look to arrive too.
 	stillTime = 6 * lookGap
 	hailGap   = 50 * time.Millisecond
+	// A store that can send but not receive would never be silent. So it tells those that it finds silent, who then neither
+	// hear nor permit it. They hail it meanwhile, so it does that only once no hail has come for deafTime.
+	deafTime = hailGap * 3 / 2
 	// watchTime is how long a watch outlasts the interest in it. By then the store's support has ended.
 	watchTime = liveness.Period
 )
@@ -78,11 +81,14 @@ func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent
 // Heard says that something has come from a store.
 func (b *Book) Heard(store wire.StoreID) {
 	p, now := b.With(store), int64(b.cfg.Mono())
-	p.heard.Store(now)
+	p.came.Store(now)
 	if now >= b.heard.Swap(now)+int64(stillTime) {
 		b.resumed.Store(now)
 	}
-	if !p.watched.Load() {
+	if p.deaf.Load() {
+		return
+	}
+	if p.heard.Store(now); !p.watched.Load() {
 		return
 	}
 	p.mu.Lock()
@@ -147,13 +153,14 @@ func (p *Pair) look() {
 	if w.looked = now; over {
 		w.credit = 0
 	}
-	hail, silent := !over && now >= w.hailDue, p.silent(now)
-	if hail {
-		w.hailDue = now + hailGap
-	}
+	silent := p.silent(now)
 	if silent && !w.silent {
 		foundSilent.Hit()
 		w.silent = true
+	}
+	var hail *wire.PermitNote
+	if !over && now >= w.hailDue {
+		hail, w.hailDue = p.sign(&wire.PermitNote{Hail: true}, now), now+hailGap
 	}
 	var waiting []func(bool)
 	if silent || over {
@@ -171,8 +178,8 @@ func (p *Pair) look() {
 	if !over {
 		p.book.task.WakeAfter(pause)
 	}
-	if hail {
-		p.book.cfg.Send(p.store, &wire.PermitNote{Hail: true})
+	if hail != nil {
+		p.book.cfg.Send(p.store, hail)
 	}
 	for _, other := range untold {
 		p.book.cfg.Send(other, &wire.PermitNote{Suspect: p.store})

@@ -20,6 +20,8 @@ const (
 	leastCatchUp, mostCatchUp = 16, 2048
 	// Ranges ask only at a tick, so the limiter has room for what accrues between two, which it would otherwise drop.
 	catchUpBurst = mostCatchUp + catchUpRate/40
+	// An entry counts lateCost times while the loops of either store are late.
+	lateCost = 4
 	// After so many vain probes of the other followers, the one that is set aside is needed at once.
 	probesUntilNeeded = 3
 	// A group that is not steady after so many ticks with no new entry has another reason, such as a learner.
@@ -37,13 +39,24 @@ type CatchUps struct {
 	behind sync.Map
 	// burdens has when one was last found seconds behind with heavy entries.
 	burdens sync.Map
+	self    wire.StoreID
+	backlog func(wire.StoreID) time.Duration
 }
 
 // NewCatchUps returns a store's CatchUps.
 func NewCatchUps() *CatchUps { return &CatchUps{limiter: rate.NewLimiter(catchUpRate, catchUpBurst)} }
 
+// Heed names this store, and what tells how late any store's loops are. It comes before all else.
+func (c *CatchUps) Heed(self wire.StoreID, backlog func(wire.StoreID) time.Duration) {
+	c.self, c.backlog = self, backlog
+}
+
 func (c *CatchUps) allow(store wire.StoreID, entries uint64, now time.Duration) bool {
-	allowed := c.limiter.AllowN(time.Now(), int(min(leastCatchUp+entries, mostCatchUp)))
+	cost := leastCatchUp + entries
+	if entries > 0 && (c.backlog(c.self) > 0 || c.backlog(store) > 0) {
+		cost += (lateCost - 1) * entries
+	}
+	allowed := c.limiter.AllowN(time.Now(), int(min(cost, mostCatchUp)))
 	if !allowed {
 		recallPutOff.Hit()
 		c.behind.Store(store, now)
@@ -57,10 +70,10 @@ func (c *CatchUps) busy(store wire.StoreID, now time.Duration) bool {
 	return known && now < last.(time.Duration)+settleTime
 }
 
-// Burdened reports whether a store has been so lately. It should then get only the leases that no other can take.
+// Burdened reports whether a store has been so lately, or its loops are late. It should then get only the leases that no other can take.
 func (c *CatchUps) Burdened(store wire.StoreID, now time.Duration) bool {
 	last, known := c.burdens.Load(store)
-	return known && now < last.(time.Duration)+lagTime
+	return known && now < last.(time.Duration)+lagTime || c.backlog(store) > 0
 }
 
 // longCatchUp is a follower that was recalled from far behind, until it has reached an index or a time has come.
@@ -120,7 +133,7 @@ func (r *Replica) mayRecall(store wire.StoreID, lacks uint64, now time.Duration)
 		return backs // Its answer to a claim will say where its log ends.
 	}
 	if waited := r.recall.offered; waited || r.recall.giveBack == nil {
-		granted := r.takeTurn(&r.recall, &r.env.Recalls)
+		granted := r.takeTurn(&r.recall, &r.env.Recalls, nil)
 		if waited || !granted {
 			r.env.CatchUps.behind.Store(store, now)
 		}

@@ -13,8 +13,9 @@ import (
 )
 
 var (
-	voteWithheld = probe.New("vote_withheld_while_backing")
-	campaigned   = probe.New("campaign_without_handoff")
+	voteWithheld    = probe.New("vote_withheld_while_backing")
+	successorLacked = probe.New("successor_lacked_entries")
+	campaigned      = probe.New("campaign_without_handoff")
 )
 
 const (
@@ -75,6 +76,11 @@ func (e *election) awaitSuccessor(now time.Duration) {
 	e.due, e.releases.due = now+handoffTime, now+handoffTime
 }
 
+// giveSuccessorUp has the replica take the range back.
+func (e *election) giveSuccessorUp(now time.Duration) {
+	e.successor, e.due, e.releases.due = 0, now, now
+}
+
 // giveWay puts off a campaign that is planned, which would only depose the candidate.
 // Two candidates that split the vote give way to each other at the same moment, so the time must vary.
 func (e *election) giveWay(now, least time.Duration) {
@@ -95,10 +101,18 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		return r.follows(m.Term)
 	case consensus.HandoffOrder:
 		r.unpublished = r.unpublished && r.env.Mono() < r.opened+publishTime
-		r.election.orderedTerm = m.Term + 1
+		r.election.orderedTerm = max(r.election.orderedTerm, m.Term+1)
+		if m.Term >= r.hint.Term {
+			r.ousting.lookAfter(sender.Holder, r.env.Mono()) // Its vote is still to come.
+		}
 		return r.joinHandoff(lease.ID{Holder: r.env.Store, Term: m.Term + 1})
 	case consensus.HandoffBallot:
-		return r.joinHandoff(sender)
+		joins := r.joinHandoff(sender)
+		if e := &r.election; e.successor == sender.Holder && consensus.AsksForVote(m) && r.compareLog(m) > 0 {
+			successorLacked.Hit()
+			e.giveSuccessorUp(r.env.Mono())
+		}
+		return joins
 	}
 	r.noteRole()
 	if r.lead != nil {
@@ -170,7 +184,7 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 		return
 	}
 	id := lease.ID{Holder: leader.Store, Term: term}
-	epoch := r.backing.Back(id)
+	epoch := r.promise(id)
 	if epoch == 0 {
 		return
 	}
@@ -196,6 +210,14 @@ func (r *Replica) back(leader *wire.Replica, term uint64, prior lease.ID) {
 	answer.PriorHolder, answer.PriorTerm, answer.Ceiling, answer.Exact = prior.Holder, prior.Term, report.Ceiling, report.Exact
 	answer.Range, answer.From, answer.To = r.id.Range, r.id.Serial, leader.Serial
 	r.reports = append(r.reports, answer)
+}
+
+// promise is [lease.Backing.Back].
+func (r *Replica) promise(id lease.ID) (epoch uint64) {
+	if r.Vouched() {
+		r.backing.SkipTo(id.Term)
+	}
+	return r.backing.Back(id)
 }
 
 // backAgain tells the leader that this replica has applied a new descriptor.
@@ -243,19 +265,20 @@ func (r *Replica) LastReleases() []Envelope {
 func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	e := &r.election
 	// A replica that is cut off will learn nothing, and its callers had better ask the new holder.
-	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch)) {
+	if r.holder != nil && (now >= e.resigned+fateTime || !r.holder.Waiting() || !lease.Majority(r.desc(), r.inTouch) || r.staysCutOff(r.desc())) {
 		r.dropHolder(false)
 	}
 	due = Never
 	if r.holder != nil {
 		due = now
+		r.watchOthers()
 	}
 	if _, bound := r.backing.Bound(); bound {
 		return due
 	}
 	if e.successor != 0 && r.peer(e.successor).Grant().Epoch != e.successorEpoch {
 		// It has restarted or been out of touch, and so has probably missed the order.
-		e.successor, e.due, e.releases.due = 0, now, now
+		e.giveSuccessorUp(now)
 	}
 	if e.backoff > campaignGap && r.ballotOutdated() {
 		e.due, e.backoff = 0, 0
@@ -265,7 +288,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 		r.setHint(lease.ID{})
 	}
 	if e.ledTerm != 0 {
-		if now >= e.releases.due {
+		if now >= e.releases.due+r.othersBacklog() || e.releases.due == 0 {
 			e.releases.sent(now)
 			r.release()
 		}
@@ -274,6 +297,9 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 	r.auditIfLonely(now)
 	if due = min(due, e.auditDue, r.checkCandidate(now)); now < e.due {
 		return min(due, e.due)
+	}
+	if e.backoff != 0 && r.awaitsAnswers(now) {
+		return min(due, now+retryTime)
 	}
 	r.setHint(lease.ID{})
 	if !r.mayVote() || !r.env.Liveness.ClockOK() || !r.couldWin() {

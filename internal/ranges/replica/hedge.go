@@ -19,9 +19,10 @@ import (
 // client has heard of is in one of those. The rules are H1 to H6 of the package's comment.
 
 var (
-	hedgeAnswered = probe.New("hedged_read_answered")
-	hedgeAgreed   = probe.New("commit_learnt_without_leader")
-	hedgeAged     = probe.New("hedged_read_waited_for_entry_to_age")
+	hedgeAnswered   = probe.New("hedged_read_answered")
+	hedgeAgreed     = probe.New("commit_learnt_without_leader")
+	hedgeMetBacklog = probe.New("hedged_read_met_backlog")
+	hedgeAged       = probe.New("hedged_read_waited_for_entry_to_age")
 )
 
 const (
@@ -110,6 +111,17 @@ func (r *Replica) mayTell() bool {
 	return r.group != nil && !r.removed && r.Current() && !r.Unsound() && !r.Odd() && r.desc().Settled()
 }
 
+// offerHedge declines a read while the store's loops are late. It costs them as much as a write, and its answer would be no
+// sooner than the election that it holds up (A4). It may be called on any goroutine.
+func (r *Replica) offerHedge(c *holder.Call) {
+	if r.env.Permits.Backlog(r.env.Store) > 0 {
+		hedgeMetBacklog.Hit()
+		r.endHedge(c, nil)
+		return
+	}
+	r.env.Host.Post(r, func() { r.takeHedge(c) })
+}
+
 // takeHedge begins a read, which TendHedges carries on.
 func (r *Replica) takeHedge(c *holder.Call) {
 	if !r.env.Hedging.On.Load() || !c.Request.Hedgeable() || !r.mayTell() || !r.env.Liveness.ClockOK() {
@@ -150,6 +162,7 @@ func (r *Replica) canvassStands() bool {
 }
 
 // endHedge answers a read, or declines it if resp is nil. Its router may have no other way to hear of a new holder.
+// It may be called on any goroutine.
 func (r *Replica) endHedge(c *holder.Call, resp *wire.Response) {
 	if resp == nil {
 		resp = &wire.Response{Redirect: true}

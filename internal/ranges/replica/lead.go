@@ -54,14 +54,16 @@ type leadership struct {
 	handingOff     bool
 	claims, probes repeat
 	followers      map[uint32]*follower
-	// last is the last index of the log as of the previous tick.
-	last uint64
+	// first is the index of the term's first entry, and last the last index of the log as of the previous tick.
+	first, last uint64
 	// idlePolls counts the ticks since that last changed which have found the group unsteady beside an absent follower.
 	idlePolls int
-	// excused is the time that its loop has lost.
-	excused time.Duration
-	// repeated is when a claim or a probe last was.
-	repeated time.Duration
+	// excused is the time that its loop has lost, and slowestRound the longest backlog of its voters before it served.
+	excused, slowestRound time.Duration
+	// outpacedAt is the last sync that a commit was found to wait for.
+	outpacedAt uint64
+	// began is when the term did, and repeated when a claim or a probe last was.
+	began, repeated time.Duration
 	// ordered says that the last holder ordered the term, and served that it has had a holder.
 	ordered, served bool
 	// hedged says that it keeps the rules on which hedged reads rest. That lasts for the term, since followers go by it.
@@ -120,17 +122,17 @@ func (r *Replica) noteRole() {
 
 func (r *Replica) elected(term uint64) {
 	id, now := lease.ID{Holder: r.env.Store, Term: term}, r.env.Mono()
-	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
+	r.lead = &leadership{Tenure: lease.NewTenure(id, r.peer), began: now, deadline: now + r.stretched(startTime), promptUntil: now + promptTime, followers: map[uint32]*follower{}}
 	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
 	r.trust.term, r.lead.Zones = term, r.env.Zones
-	r.lead.hurried = r.Urgent()
+	r.lead.hurried, r.lead.first, r.ousting.candidate = r.Urgent(), r.group.LastIndex()+1, 0
 	r.allowHedges()
 	r.requirePermits()
 	if r.ballot.sealedTerm == term {
 		electedUnderSeal.Hit()
 		r.lead.Sealed(r.ballot.partner)
 	}
-	r.lead.Backed(id.Holder, r.backing.Back(id))
+	r.lead.Backed(id.Holder, r.promise(id))
 	r.setHint(id)
 	if r.lastHolderIsLost() {
 		r.askAbout(r.machine)
@@ -199,7 +201,7 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 			continue
 		}
 		asked, active = true, active || to.Serial != aside
-		due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now))
+		due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now, lead.claims))
 		due = due && !r.claimAwaitsPermit(to, now)
 		if due {
 			r.sendClaim(to, now)
@@ -342,6 +344,7 @@ func (r *Replica) proposeQueued(now time.Duration) {
 			r.noteRole()
 			r.election.awaitSuccessor(now)
 			r.election.successor, r.election.successorEpoch = to, r.peer(to).Grant().Epoch
+			r.ousting.lookAfter(to, now)
 		}
 	}
 }
@@ -353,6 +356,16 @@ func followersActOn(p command.Proposal) bool {
 
 func (r *Replica) covers(c lease.Cover, now time.Duration) bool {
 	return c.Allows(now, hlc.Add(r.env.Clock.Now(), time.Millisecond))
+}
+
+// pastDeadline reports whether a leader has had its time. One that has yet to serve has some rounds at its voters' pace.
+func (r *Replica) pastDeadline(now time.Duration) bool {
+	lead := r.lead
+	if lead.served {
+		return lead.deadline != 0 && now >= lead.deadline
+	}
+	lead.slowestRound = max(lead.slowestRound, r.othersBacklog())
+	return lead.deadline != 0 && now >= lead.deadline+startRounds*lead.slowestRound
 }
 
 func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
@@ -369,7 +382,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 			lead.deadline = now + lapseTime
 		}
 	}
-	if lead.deadline != 0 && now >= lead.deadline || !r.env.Liveness.ClockOK() || r.revoked.Load() >= lead.Term {
+	if r.pastDeadline(now) || !r.env.Liveness.ClockOK() || r.revoked.Load() >= lead.Term {
 		if lead.handingOff {
 			handoffFailed.Hit()
 		}
@@ -437,7 +450,7 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	if !stuck {
 		lead.probes.heeded(now)
 	} else if now >= lead.probes.due {
-		if gotTurn := r.mayRepeat(now); gotTurn {
+		if gotTurn := r.mayRepeat(now, lead.probes); gotTurn {
 			lead.probes.sent(now)
 			r.group.ProbeLaggards()
 		}
@@ -483,7 +496,7 @@ func (r *Replica) tickHolder(h *holder.Holder, now time.Duration) (due time.Dura
 		if known.caughtUp {
 			followers.Current = append(followers.Current, store)
 		}
-		if f.Streaming && f.Match >= r.lead.last && !r.env.CatchUps.busy(store, now) && known.generation >= d.Generation {
+		if f.Streaming && f.Match >= max(r.lead.last, r.lead.first) && !r.env.CatchUps.busy(store, now) && known.generation >= d.Generation {
 			followers.Ready = append(followers.Ready, store)
 		}
 	})

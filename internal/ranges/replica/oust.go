@@ -34,10 +34,14 @@ type ousting struct {
 	// term is that of this replica's poll, or zero if it has given that up. The term of against is zero if it backed nobody.
 	term    uint64
 	against lease.ID
-	// next is the earliest time for another poll, unless that is against the candidate which this replica has promised its vote.
-	// That one is looked after from check on.
+	// next is the earliest time for another poll, unless that is against the candidate: the store that has the promise of this
+	// replica's vote, or the other party to its handoff. That one is looked after from check on.
 	next, check time.Duration
 	candidate   wire.StoreID
+}
+
+func (o *ousting) lookAfter(store wire.StoreID, now time.Duration) {
+	o.candidate, o.check = store, now+pollTime
 }
 
 func (o *ousting) mark(poll *wire.RangeMessage) {
@@ -119,6 +123,7 @@ func (r *Replica) oust(store wire.StoreID, least lease.Standing) {
 		against = lease.ID{Holder: store}
 	}
 	polledToOust.Hit()
+	r.watchOthers() // It may be this store that is cut off.
 	o.candidate = 0
 	o.term, o.against, o.next = r.group.Status().Term+1, against, now+pollTime
 	r.election.giveWay(now, campaignGap)
@@ -142,7 +147,7 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 	switch {
 	case !r.mayOust(against.Holder):
 		return false
-	case against.Term != 0 && !r.backing.Revocable(against) && !r.backing.Disown(against):
+	case against.Term != 0 && !r.backing.Revocable(against) && !r.backing.Disowns(against):
 		// It could report only the support's ceiling, which would keep the range waiting even if the holder came back.
 		return false
 	case !r.env.Permits.Silent(against.Holder):
@@ -159,7 +164,8 @@ func (r *Replica) joinsOusting(candidate wire.StoreID, poll *wire.RangeMessage) 
 	case bound && !r.revoke():
 		return false
 	}
-	o.term, o.next, o.candidate, o.check = 0, now+r.stretched(campaignGap), candidate, now+pollTime
+	o.term, o.next = 0, now+r.stretched(campaignGap)
+	o.lookAfter(candidate, now)
 	r.unusual = true
 	r.election.due = now + electionTime
 	return true

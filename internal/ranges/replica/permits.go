@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/ranges/holder"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
 
@@ -38,6 +39,28 @@ func (r *Replica) Revoked(term uint64) {
 // another holder. It may be called on any goroutine.
 func (r *Replica) cutOff(d *wire.Descriptor) bool {
 	return !lease.Majority(d, func(store wire.StoreID) bool { return store == r.env.Store || !r.env.Permits.Unheard(store) })
+}
+
+// staysCutOff is cutOff for a replica whose store asks for no permits, and so may not have hailed the others for long.
+func (r *Replica) staysCutOff(d *wire.Descriptor) bool {
+	return !lease.Majority(d, func(store wire.StoreID) bool {
+		return store == r.env.Store || !r.env.Permits.Unheard(store) || !r.env.Permits.Silent(store) && r.env.Liveness.InTouch(store)
+	})
+}
+
+// watchOthers has the store find out whether the replica is cut off.
+func (r *Replica) watchOthers() {
+	for _, other := range r.desc().Replicas {
+		if other.Store != r.env.Store && !r.env.Permits.HeardSince(other.Store, r.env.Mono()-leastSilence) {
+			r.env.Permits.Watch(other.Store, nil, func(bool) {})
+		}
+	}
+}
+
+// sendAway ends a call that would wait here in vain.
+func sendAway(c *holder.Call, d *wire.Descriptor) holder.Wait {
+	c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{{Range: d}}})
+	return holder.Wait{}
 }
 
 // vouchPatience is how long claims wait for a permit.

@@ -12,9 +12,12 @@ func (r *Replica) needsAnswers() bool {
 }
 
 // mayRepeat is asked when a repeat is due. One turn does for all that are due at the same time.
-func (r *Replica) mayRepeat(now time.Duration) bool {
+func (r *Replica) mayRepeat(now time.Duration, p repeat) bool {
+	if now < max(p.due, r.lead.began)+2*r.othersBacklog() {
+		return false
+	}
 	if r.lead.repeated != now && !r.needsAnswers() {
-		if gotTurn := r.takeTurn(&r.repeating, &r.env.Repeats); !gotTurn {
+		if gotTurn := r.takeTurn(&r.repeating, &r.env.Repeats, nil); !gotTurn {
 			return false
 		}
 	}

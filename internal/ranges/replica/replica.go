@@ -48,6 +48,7 @@ type Env struct {
 	Repeats        Turns
 	Syncs          Syncs
 	Seats          Seats
+	DiskWaits      DiskWaits
 	// Stalls counts the leases that were given up because nothing committed, and Ousted those that followers revoked.
 	Stalls, Ousted atomic.Uint64
 	Hedging        Hedging
@@ -280,22 +281,24 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 			r.traffic.note(c)
 		}
 		if wait.ForPermit && r.cutOff(v.route.Range) {
-			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{{Range: v.route.Range}}})
-			return holder.Wait{}
+			return sendAway(c, v.route.Range)
 		}
 		if !wait.Unserved {
 			return wait
 		}
 	} else {
 		r.want(v.route.Holder)
-		if c.Request.Hedge {
-			r.env.Host.Post(r, func() { r.takeHedge(c) })
+		if c.Request.Hedge && !r.staysCutOff(v.route.Range) {
+			r.offerHedge(c)
 			return holder.Wait{}
 		}
 		if held := r.holdsAgainst(v.route, c); !held && v.route.Holder != 0 && v.route.Holder != r.env.Store {
 			c.Done(&wire.Response{Redirect: true, Routes: []*wire.Route{v.route}})
 			return holder.Wait{}
 		}
+	}
+	if r.staysCutOff(v.route.Range) {
+		return sendAway(c, v.route.Range)
 	}
 	if (v.route.Holder == r.env.Store || v.leaving) && c.Request.TransferLease == nil && !r.Urgent() {
 		// A handoff keeps to the beat until somebody waits for it.

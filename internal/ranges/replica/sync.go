@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
@@ -11,7 +13,27 @@ import (
 //
 // Most replicas need not be told of one. A follower's acknowledgement is ready to go, and a leader's own copy matters only
 // once a follower has answered. Those look here when something else next brings them to the loop.
-type Syncs struct{ begun, finished atomic.Uint64 }
+type Syncs struct {
+	begun, finished atomic.Uint64
+	// awaited is the first that Waited has found unfinished, at since.
+	mu      sync.Mutex
+	awaited uint64
+	since   time.Duration
+}
+
+// Waited returns for how long its calls have found the same sync unfinished.
+func (s *Syncs) Waited(now time.Duration) time.Duration {
+	first := s.finished.Load() + 1
+	if first > s.begun.Load() {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if first > s.awaited {
+		s.awaited, s.since = first, now
+	}
+	return now - s.since
+}
 
 // Begin returns the number of a sync that the log is about to be asked for.
 func (s *Syncs) Begin() uint64 { return s.begun.Add(1) }
@@ -57,6 +79,9 @@ func (r *Replica) noticeSync() {
 // awaitSync sees to a group's latest write, which may be empty, and to an unnoticed one before it.
 func (r *Replica) awaitSync(outgoing *Outgoing, held *consensus.Held) {
 	stalled := r.group.AwaitsStored()
+	if stalled && r.lead != nil && r.group.Outpaced() {
+		r.noteOutpaced()
+	}
 	if u := &r.unnoticed; u.Sync != 0 && (stalled || !held.Empty()) {
 		outgoing.addDeferral(*u)
 		*u = Deferral{}

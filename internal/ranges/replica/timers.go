@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/lease"
+)
 
 // A replica's timers say how long to wait for others before trying again or giving up. When a store is
 // short of CPU the answers are late because they stand in its own queue, and each new try would make that
@@ -70,4 +75,37 @@ func (r *Replica) Excuse(lost time.Duration) {
 			putOff(&lead.deadline)
 		}
 	}
+}
+
+// othersBacklog returns how long a message waits before enough other voters have seen it. Their lost time is none of this store's,
+// but a repeat before then would only make it longer. It may be called on any goroutine.
+func (r *Replica) othersBacklog() time.Duration {
+	backlog := lease.Needed(r.Route().Range, func(store wire.StoreID) time.Duration {
+		switch {
+		case store == r.env.Store:
+			return 0
+		case !r.env.Liveness.InTouch(store):
+			return Never
+		}
+		return r.env.Permits.Backlog(store)
+	})
+	if backlog == Never {
+		return 0
+	}
+	return backlog
+}
+
+// electionsAreLate reports whether this store, or a voter that it needs, has more on hand than fits in a turn. It may be called on any goroutine.
+func (r *Replica) electionsAreLate() bool {
+	return max(r.othersBacklog(), r.env.Permits.Backlog(r.env.Store)) >= turnTime/2
+}
+
+// awaitsAnswers reports whether a campaign that is due to be repeated may only be standing in its voters' queues.
+func (r *Replica) awaitsAnswers(now time.Duration) bool {
+	for _, other := range r.desc().Replicas {
+		if other.Store != r.env.Store && r.inTouch(other.Store) {
+			r.env.Permits.AskAfter(other.Store)
+		}
+	}
+	return now < r.election.due+startRounds*r.othersBacklog()
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -14,6 +16,10 @@ const (
 	// A store has so many turns at a time, and takes one back after turnTime even if its work is not done.
 	turnsAtOnce = 32
 	turnTime    = 500 * time.Millisecond
+	// While its work is late there are only lateTurns, which last up to longestTurn. More would only lengthen the queue that they wait in.
+	// It gets one back for each regainTime after that.
+	lateTurns               = 2
+	longestTurn, regainTime = 30 * time.Second, 250 * time.Millisecond
 	// wantedTime is how long a request that a replica could not serve is taken to be waiting somewhere.
 	wantedTime = 3 * time.Second
 )
@@ -23,8 +29,10 @@ const (
 // slowly that each is done twice.
 // The zero value is ready, and safe for concurrent use.
 type Turns struct {
-	mu      sync.Mutex
-	taken   int
+	mu    sync.Mutex
+	taken int
+	// late is when a turn last ended so.
+	late    time.Time
 	waiting []func()
 }
 
@@ -57,7 +65,7 @@ func (r *Replica) mayCampaign(now time.Duration) bool {
 		return true
 	}
 	queued := r.turn.queued
-	granted := r.takeTurn(&r.turn, &r.env.Elections)
+	granted := r.takeTurn(&r.turn, &r.env.Elections, r.electionsAreLate)
 	if !granted && !queued {
 		campaignPutOff.Hit()
 	}
@@ -65,14 +73,15 @@ func (r *Replica) mayCampaign(now time.Duration) bool {
 }
 
 // takeTurn reports whether the replica has a new turn. If not, it has a tick once it can take one.
-func (r *Replica) takeTurn(t *turn, of *Turns) bool {
+// late may be nil. Otherwise it reports, on any goroutine, whether the work waits for a long queue.
+func (r *Replica) takeTurn(t *turn, of *Turns, late func() bool) bool {
 	switch {
 	case t.offered:
 		t.offered = false
 	case t.queued:
 		return false
 	default:
-		giveBack := of.take(func(giveBack func()) { r.env.Host.Post(r, func() { r.offerTurn(t, giveBack) }) })
+		giveBack := of.take(late, func(giveBack func()) { r.env.Host.Post(r, func() { r.offerTurn(t, giveBack) }) })
 		if t.queued = giveBack == nil; t.queued {
 			return false
 		}
@@ -93,35 +102,56 @@ func (r *Replica) offerTurn(t *turn, giveBack func()) {
 }
 
 // take returns nil if there is no turn free, and then calls later with one, which must not block.
-func (t *Turns) take(later func(end func())) (end func()) {
+func (t *Turns) take(late func() bool, later func(end func())) (end func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.taken < turnsAtOnce {
+	if t.taken < t.allowed() {
 		t.taken++
-		return t.begin()
+		return t.begin(late)
 	}
-	t.waiting = append(t.waiting, func() { later(t.begin()) })
+	t.waiting = append(t.waiting, func() { later(t.begin(late)) })
 	return nil
 }
 
-func (t *Turns) begin() (end func()) {
-	timer := time.AfterFunc(turnTime, t.passOn)
-	return func() {
-		if timer.Stop() {
-			t.passOn()
+func (t *Turns) begin(late func() bool) func() {
+	isLate := func() bool { return late != nil && late() }
+	var over atomic.Bool
+	end := func() {
+		if !over.Swap(true) {
+			t.passOn(isLate())
 		}
+	}
+	var expire func()
+	left := longestTurn
+	expire = func() {
+		if left -= turnTime; !over.Load() && left > 0 && isLate() {
+			time.AfterFunc(turnTime, expire)
+		} else {
+			end()
+		}
+	}
+	timer := time.AfterFunc(turnTime, expire)
+	return func() {
+		timer.Stop()
+		end()
 	}
 }
 
-func (t *Turns) passOn() {
+// allowed returns how many turns there are at present. It needs t.mu.
+func (t *Turns) allowed() int { return int(min(lateTurns+time.Since(t.late)/regainTime, turnsAtOnce)) }
+
+// passOn ends a turn.
+func (t *Turns) passOn(late bool) {
 	t.mu.Lock()
-	if len(t.waiting) == 0 {
-		t.taken--
-		t.mu.Unlock()
-		return
+	if t.taken--; late {
+		t.late = time.Now()
 	}
-	next := t.waiting[0]
-	t.waiting[0], t.waiting = nil, t.waiting[1:]
+	n := min(max(t.allowed()-t.taken, 0), len(t.waiting))
+	next := slices.Clone(t.waiting[:n])
+	clear(t.waiting[:n])
+	t.taken, t.waiting = t.taken+n, t.waiting[n:]
 	t.mu.Unlock()
-	next()
+	for _, begin := range next {
+		begin()
+	}
 }

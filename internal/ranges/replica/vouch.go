@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
@@ -149,11 +150,21 @@ func (r *Replica) heedVoucher(leader *wire.Replica, claim *wire.RangeMessage) {
 			return
 		}
 		r.vouch(claim.Index)
+		r.backing.Answer(lease.ID{Holder: leader.Store, Term: claim.Term}, r.ceilingOf(leader.Store, claim))
 	case r.group.Status().Term <= claim.Term:
 		// Only the leader of a later term could have taken back what this replica acknowledged.
 		lostEntries.Hit()
 		r.env.Liveness.FoundOld(leader.Store)
 	}
+}
+
+// ceilingOf bounds the reads that a claim's sender has served with the leave of any run of this store.
+func (r *Replica) ceilingOf(leader wire.StoreID, claim *wire.RangeMessage) hlc.Timestamp {
+	if claim.Permits {
+		return claim.Ceiling
+	}
+	_, current := r.peer(leader).Ceilings()
+	return current
 }
 
 // bequeath passes what is known of this replica on to that of a range which has just split off.

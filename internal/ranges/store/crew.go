@@ -50,7 +50,7 @@ func (c *crew) run(loops ...*loop) {
 	drivers[0].drive(free...)
 	c.note(began, c.mono())
 	for i, l := range free {
-		l.release(drivers[i])
+		l.release(drivers[i], began)
 	}
 }
 

@@ -29,6 +29,8 @@ type loop struct {
 	driver chan *driver
 
 	inbox inbox
+	// oldest is when the first event came that has yet to be handled, or zero. queued is the same for those that are not admitted.
+	oldest, queued atomic.Int64
 
 	// dirty replicas are polled in the next iteration, and awake ones have a tick due.
 	dirty, awake []*replica.Replica
@@ -80,15 +82,17 @@ func (l *loop) wake() {
 	}
 }
 
-// release ends an iteration.
-func (l *loop) release(d *driver) {
+// release ends an iteration that began at some time.
+func (l *loop) release(d *driver, began time.Duration) {
 	if !l.ticking && len(l.awake) > 0 {
 		l.ticking = true
 		l.ticker.WakeAfter(tickTime)
 	}
+	l.oldest.Store(0)
 	l.driver <- d
 	// Another task may have come for new events, and found no driver.
 	if l.inbox.waiting() {
+		l.oldest.CompareAndSwap(0, max(l.queued.Load(), int64(began)))
 		l.wake()
 	}
 }
@@ -97,8 +101,26 @@ func (s *Store) loopOf(r *replica.Replica) *loop { return s.loops[r.ID().Range%u
 
 func (l *loop) post(events ...event) {
 	if first := l.inbox.add(events); first {
+		now := int64(l.store.env.Mono())
+		l.queued.Store(now)
+		l.oldest.CompareAndSwap(0, now)
 		l.wake()
 	}
+}
+
+// backlog returns how long the oldest event has waited for its loop or, if that is longer than any sound disk takes, for the log.
+func (s *Store) backlog() (longest time.Duration) {
+	const lateSync = 100 * time.Millisecond
+	now := s.env.Mono()
+	if waited := s.env.Syncs.Waited(now); waited >= lateSync {
+		longest = waited
+	}
+	for _, l := range s.loops {
+		if oldest := l.oldest.Load(); oldest != 0 {
+			longest = max(longest, now-time.Duration(oldest))
+		}
+	}
+	return longest
 }
 
 // post gives each of the events, which all have replicas, to its loop. It spoils the slice.

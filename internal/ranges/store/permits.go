@@ -10,6 +10,7 @@ import (
 func (s *Store) openPermits() {
 	network := s.cfg.Network
 	s.env.Permits = permit.NewBook(permit.Config{
+		Self: s.cfg.ID, Backlog: s.backlog,
 		Clock: s.cfg.Clock, Mono: s.cfg.Liveness.Mono, Reactor: s.cfg.Reactor, Arrived: host{s}.ViewChanged, Spare: s.cfg.Liveness.Carry,
 		Support: func(store wire.StoreID) lease.Peer { return s.cfg.Liveness.Peer(store) },
 		Send:    func(to wire.StoreID, note *wire.PermitNote) { network.Send(to, permitMessage(note)) },
@@ -23,6 +24,7 @@ func (s *Store) openPermits() {
 		s.env.Permits.Heard(from)
 		s.env.Permits.Receive(from, note, true)
 	})
+	s.env.CatchUps.Heed(s.cfg.ID, s.env.Permits.Backlog)
 	s.cfg.Network = carrier{network, s.env.Permits}
 }
 

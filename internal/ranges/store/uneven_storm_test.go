@@ -9,14 +9,10 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	. "github.com/tallowmere/waybill/internal/ranges/store/storetest"
-	"github.com/tallowmere/waybill/test/known"
 )
 
-// The quick store loses no time of its own, so nothing slows its campaigns to the pace of the answers.
+// The quick store loses no time of its own, so it must learn the pace of the answers from the other (bug 2401).
 func TestQuickStoreElectsBesideAStarvedOneWithoutAStorm(t *testing.T) {
-	if known.Issue(t, "A failover can take minutes if one of the two nodes left is starved", "ranges have no holder") {
-		return
-	}
 	const ranges, messageTime, mostMessages = 150, 100 * time.Millisecond, 80
 	Run(t, 3, func(c *Cluster) {
 		splitInto(c, ranges)
@@ -29,9 +25,11 @@ func TestQuickStoreElectsBesideAStarvedOneWithoutAStorm(t *testing.T) {
 			return true
 		})
 		defer c.SetFilter(nil)
+		lost := time.Now()
 		c.Crash(1)
 		for ; unheld(c, 2, 3) > 0; time.Sleep(time.Second) {
 			require.Less(t, messages.Load(), int64(mostMessages*ranges), "%d ranges have no holder", unheld(c, 2, 3))
 		}
+		t.Logf("%d messages a range, in %v", messages.Load()/ranges, time.Since(lost))
 	})
 }
