@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/waybill"
 )
 
 // A holder that has just been cut off from its peers still takes an order to hand its lease off. It then sends callers to a
@@ -35,4 +37,36 @@ func TestCallsOutliveAHandoffThatNoPeerHeardOf(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 	})
+}
+
+// A holder that hands off as it is cut off tells its callers so, and never learns how their commits have ended (bug 2722).
+func TestCommitLeavesANodeThatHasHandedOffAndIsCutOff(t *testing.T) {
+	for name, others := range map[string][]string{"one range": nil, "two ranges": {"b"}} {
+		t.Run(name, func(t *testing.T) {
+			onStillStage(t, 3, func(s stage) {
+				s.spread("a", "b")
+				holder := s.node(1)
+				var move sync.WaitGroup
+				defer move.Wait()
+				var once sync.Once
+				heal := func() {}
+				defer func() { heal() }()
+				began := time.Now()
+				_, err := s.db.Update(s.within(patience), func(tx *waybill.Tx) (err error) {
+					_, _ = tx.GetForUpdate([]byte("a"))
+					once.Do(func() {
+						heal = s.network.block([]path{{s.node(2).address, holder.address}, {s.node(3).address, holder.address}})
+						move.Go(func() { _ = s.db.TransferLease(s.within(time.Second), []byte("a"), 3) })
+					})
+					for _, key := range append(others, "a") {
+						err = tx.Put([]byte(key), number())
+					}
+					return err
+				})
+				require.NoError(t, err)
+				t.Log(time.Since(began))
+				require.Less(t, time.Since(began), 400*time.Millisecond)
+			})
+		})
+	}
 }

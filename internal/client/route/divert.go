@@ -13,7 +13,7 @@ import (
 // shuns reports whether reads do better to go to a follower than to a holder. It opens no link to find out.
 func (r *Router) shuns(holder wire.StoreID) bool {
 	l := (*r.links.Load())[holder]
-	if holder == 0 || r.foundSilent(holder) {
+	if holder == 0 || r.FoundSilent(holder) {
 		return true
 	}
 	if l == nil {

@@ -90,7 +90,7 @@ func (r *Router) reachable(store wire.StoreID) bool {
 		return true
 	}
 	l := r.link(store)
-	if r.foundSilent(store) {
+	if r.FoundSilent(store) {
 		return false
 	}
 	if l.up() != nil {

@@ -160,7 +160,8 @@ func NewNode(config NodeConfig) *Router {
 // HeedSilence has a node's router leave the peers that its store finds silent. Replication shows that sooner than the router's own streams.
 func (r *Router) HeedSilence(silent func(wire.StoreID) bool) { r.silent.Store(&silent) }
 
-func (r *Router) foundSilent(store wire.StoreID) bool {
+// FoundSilent reports whether it does so with a store at present.
+func (r *Router) FoundSilent(store wire.StoreID) bool {
 	silent := r.silent.Load()
 	return silent != nil && (*silent)(store)
 }

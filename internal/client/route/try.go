@@ -14,7 +14,7 @@ import (
 func (r *Router) Try(route *wire.Route, req *wire.Request, done func(served *wire.Response, doubt bool)) (sent bool) {
 	corner := r.via(route.Holder, req)
 	s := r.link(cmp.Or(corner, route.Holder)).up()
-	if s == nil || r.foundSilent(route.Holder) {
+	if s == nil || r.FoundSilent(route.Holder) {
 		return false
 	}
 	w := r.waiters.Get().(*waiter)

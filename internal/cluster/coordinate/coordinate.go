@@ -45,6 +45,7 @@ type Router interface {
 	Cached(key []byte, reverse bool) *wire.Route
 	Locate(ctx context.Context, key []byte, reverse bool) (*wire.Route, error)
 	Absent(key []byte) bool
+	FoundSilent(wire.StoreID) bool
 	Time() hlc.Timestamp
 	Node() *route.NodeConfig
 }
@@ -100,13 +101,13 @@ func (c *Coordinator) Commit(req *wire.Request, waited time.Duration, eldest hlc
 	t.start()
 }
 
-// watch gives a transaction up once the store knows no holder for its anchor, which was served here when
+// watch gives a transaction up once the store knows no holder for its anchor, or a silent one. That was served here when
 // it came. The node may be cut off, and the client had better ask the others than wait out its patience.
 func (c *Coordinator) watch(ctx context.Context, anchor []byte, giveUp func()) *time.Timer {
 	return time.AfterFunc(lookEvery, func() {
-		switch {
+		switch holder := c.store.Lookup(anchor, false).GetHolder(); {
 		case ctx.Err() != nil:
-		case c.store.Lookup(anchor, false).GetHolder() != 0:
+		case holder != 0 && !c.router.FoundSilent(holder):
 			c.watch(ctx, anchor, giveUp)
 		default:
 			probeStranded.Hit()

@@ -45,6 +45,8 @@ func (s *script) Conclude(resp *wire.Response) (*wire.Response, bool) { return r
 
 func (s *script) Absent([]byte) bool { return false }
 
+func (s *script) FoundSilent(wire.StoreID) bool { return false }
+
 func (s *script) Cached([]byte, bool) *wire.Route { return nil }
 
 func (s *script) Locate(_ context.Context, key []byte, _ bool) (*wire.Route, error) {
