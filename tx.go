@@ -55,7 +55,7 @@ func inside(fn func(*Tx) error) func(*kv.Tx) error {
 }
 
 // Begin starts a transaction whose calls all run under ctx. End it with Commit or Rollback.
-func (db *DB) Begin(ctx context.Context) *Tx { return (*Tx)(db.kv.Begin(ctx)) }
+func (db *DB) Begin(ctx context.Context) *Tx { return (*Tx)(db.kv.BeginByHand(ctx)) }
 
 // Put sets one key's value, and returns the commit's timestamp.
 func (db *DB) Put(ctx context.Context, key, value []byte) (Timestamp, error) {

@@ -28,6 +28,13 @@ func (t *Txn) AddsOnlyTo(counters [][]byte) bool {
 	})
 }
 
+// KeepsRoomIn reports whether the transaction adds only to the counters, and writes them in no other way.
+func (t *Txn) KeepsRoomIn(counters [][]byte) bool {
+	return len(counters) > 0 && t.AddsOnlyTo(counters) && !slices.ContainsFunc(t.Writes, func(w *Write) bool {
+		return w.Kind != Write_ADD && slices.ContainsFunc(counters, func(counter []byte) bool { return bytes.Equal(w.Key, counter) })
+	})
+}
+
 // Plus returns the value of a counter after an add.
 func (r *Row) Plus(delta int64) ([]byte, error) {
 	var old int64

@@ -112,27 +112,37 @@ var hotBugs = []bug{
 	},
 	{
 		"X8", "a holder assumes the add of a transaction that has read other keys",
-		[]edit{{"internal/ranges/txn/assume.go", " || len(whole.Guarded()) > 1", ""}},
+		[]edit{{"internal/ranges/txn/assume.go", "len(t.Reads) > 0 && !agreed", "len(t.Reads) > 0 && !agreed && false"}},
 		"./internal/ranges/txn", "TestWhichAddsAreAssumed",
 	},
 	{
 		"X8", "a client assumes the add of a transaction that has read other keys",
-		[]edit{{"internal/client/kv/early.go", "tx.early == nil || len(txn.Reads) > 0", "tx.early == nil"}},
+		[]edit{{"internal/client/kv/early.go", "tx.early == nil || !readsAgree", "tx.early == nil || !readsAgree && false"}},
 		clientTests, "TestWhatIsHandedOverAfterAnAdd",
 	},
 	{
 		"X8", "a client hands an assumed write to a replay that has read other keys",
-		[]edit{{"internal/client/kv/early.go", "counters != nil && tx.company != nil", "false"}},
+		[]edit{{"internal/client/kv/early.go", "c != nil && !c.roomy &&", "false &&"}},
 		clientTests, "TestWhatIsHandedOverAfterAnAdd",
 	},
 	{
 		"X8", "a holder shows an assumed write beside other keys",
-		[]edit{{"internal/ranges/txn/chain.go", "c.Assumes || !o.unconditional", "!o.unconditional"}},
-		"./internal/ranges/txn", "TestCommitThatAssumesAgreesWithNoOtherRead",
+		[]edit{{"internal/ranges/txn/chain.go", "c.Assumes && o.roomAt == 0 || !o.unconditional", "!o.unconditional"}},
+		"./internal/ranges/txn", "TestCommitThatAssumesAgreesOnlyWithRowsOfItsProof",
+	},
+	{
+		"X8", "a holder shows an assumed write beside rows that are newer than its proof",
+		[]edit{{"internal/ranges/txn/chain.go", "cmp.Or(o.roomAt, hlc.Max)", "cmp.Or(0, hlc.Max)"}},
+		"./internal/ranges/txn", "TestCommitThatAssumesAgreesOnlyWithRowsOfItsProof",
+	},
+	{
+		"X8", "a replay assumes an add beside rows that are newer than its proof",
+		[]edit{{"internal/ranges/holder/locks.go", "min(c.agreesUntil, proof.At)", "hlc.Max"}},
+		clientTests, "TestNoRunSeesAnAddToAClosedCounter",
 	},
 	{
 		"X8", "a chain goes on assuming room after its counter has run short",
-		[]edit{{"internal/ranges/txn/assume.go", "behind.Counters = nil", "_ = behind"}},
+		[]edit{{"internal/ranges/txn/assume.go", "behind.Proof = Proof{}", "_ = behind"}},
 		"./internal/ranges/txn", "TestCommitsBehindOneThatFoundLittleRoomShowNoCounter",
 	},
 	{

@@ -181,7 +181,7 @@ func (bs *batches) watch(b *batch) {
 
 // granted notes that the holder has given the batch the lock, after keeping the request for some time.
 func (bs *batches) granted(b *batch, asked time.Time, queued time.Duration) {
-	const slack = 16 // for monotonic clocks that run at different rates
+	const slack = 32 // for monotonic clocks, whose rates may differ by 2% (P5)
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	b.readAfter, b.until = asked.Add(queued-queued/slack), time.Now().Add(batchTime)

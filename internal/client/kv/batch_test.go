@@ -100,19 +100,22 @@ func TestWhatIsHandedOverAfterAnAdd(t *testing.T) {
 		known         []byte
 		reads         []*wire.Span
 		nextReadsMore bool
-		handed        bool
+		// roomy says that all those reads hold at a time when the counter had room.
+		roomy  bool
+		handed bool
 	}{
 		"the last commit added there": {known: total, handed: true},
 		"it added elsewhere":          {known: []byte("other")},
 		"this run has read more":      {known: total, reads: []*wire.Span{{Start: []byte("other")}}},
 		"the next run reads more":     {known: total, nextReadsMore: true},
+		"both agree with that commit": {known: total, reads: []*wire.Span{{Start: []byte("other")}}, nextReadsMore: true, roomy: true, handed: true},
 	} {
 		next := &waiter{turn: make(chan *handover, 1)}
 		b := &batch{key: hot, readAfter: time.Now(), until: time.Now().Add(time.Hour), waiting: []*waiter{next}}
 		tx := &Tx{db: &DB{}, batch: b, early: &wire.Condition{Key: hot}, counters: [][]byte{c.known}}
 		if c.nextReadsMore {
 			next.guest = &guest{}
-			tx.company = &company{guests: map[*guest][]sight{next.guest: {}}}
+			tx.company = &company{guests: map[*guest][]sight{next.guest: {}}, roomy: c.roomy}
 		}
 		require.NoError(t, tx.Put(hot, nil))
 		require.NoError(t, tx.Add(total, 1))

@@ -19,6 +19,8 @@ type company struct {
 	guests map[*guest][]sight
 	at     hlc.Timestamp
 	chain  uint64
+	// roomy says that those rows also hold at a time when the counters that came with the read had room.
+	roomy bool
 	// locked has the keys that were locked for guests, and that none has taken over.
 	locked [][]byte
 	owner  uint64
@@ -45,7 +47,7 @@ func (tx *Tx) welcome(guests []*guest, hottest *wire.Response) error {
 	if len(guests) == 0 {
 		return nil
 	}
-	c := &company{guests: map[*guest][]sight{}, at: hottest.Timestamp, chain: hottest.Chain, owner: tx.lockOwner}
+	c := &company{guests: map[*guest][]sight{}, at: hottest.Timestamp, chain: hottest.Chain, roomy: hottest.Roomy, owner: tx.lockOwner}
 	tx.company = c
 	var requests []*wire.Request
 	for _, g := range guests {

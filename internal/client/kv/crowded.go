@@ -67,7 +67,7 @@ func (c *crowdedKeys) remove(key []byte) {
 
 // noteLock takes the answer to a locking get.
 func (c *crowdedKeys) noteLock(key []byte, resp *wire.Response) {
-	if k := c.find(key); resp != nil && resp.Error == nil && !resp.Uncertain && (resp.Met || resp.Heat > 0 || k.heat > 0) {
+	if k := c.find(key); !lacksRows(resp) && resp.Error == nil && (resp.Met || resp.Heat > 0 || k.heat > 0) {
 		k.crowded = resp.Met && resp.Heat >= warmHeat || k.crowded && resp.Heat >= steadyHeat
 		k.heat = resp.Heat
 		if resp.Unlocked {

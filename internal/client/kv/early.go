@@ -47,7 +47,7 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 	}
 	tx.willLock(key)
 	m.Request.Key, m.Request.Get, m.Get.Early = key, &m.Get, true
-	tx.own(&m.Request, true)
+	tx.own(&m.Request, true).Urgent = tx.asksAtOnce(key)
 	asked := time.Now()
 	resp, err := tx.db.router.DoIn(tx.ctx, m)
 	if err != nil {
@@ -63,6 +63,12 @@ func (tx *Tx) readEarly(key []byte, m *route.Messages) (*wire.Row, error) {
 	}
 	tx.snapshot.at, tx.snapshot.reads = resp.Timestamp, append(tx.snapshot.reads, &wire.Span{Start: key})
 	return rowOf(key, resp), nil
+}
+
+// asksAtOnce reports whether the request for a lock is urgent. A hot key's would otherwise go by a relay, if the client uses those,
+// and the way back from the holder is part of the key's turn. A client has only one such request for each key, which is its batch's.
+func (tx *Tx) asksAtOnce(key []byte) bool {
+	return tx.urgent || tx.batch != nil && tx.db.crowded.find(key).heat >= steadyHeat
 }
 
 // takeOver takes a key's lock and row from the last transaction of a batch.
@@ -151,37 +157,34 @@ func (tx *Tx) handOver(id *wire.TxnID, txn *wire.Txn) {
 		return
 	}
 	i := tx.writes.find(b.key)
-	if i < 0 || !bytes.Equal(id.Anchor, b.key) || tx.mayFailToAdd(txn) || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
+	counters := tx.countersLeft(txn)
+	mayFailToAdd := counters == nil && !txn.AddsOnlyTo(nil)
+	if i < 0 || !bytes.Equal(id.Anchor, b.key) || mayFailToAdd || len(tx.writes.list[i].Value) > wire.MaxEarlyBytes {
 		tx.leaveBatch()
 		return
 	}
-	var counters [][]byte
-	for _, w := range txn.Writes {
-		if w.Kind == wire.Write_ADD {
-			counters = append(counters, w.Key)
-		}
-	}
-	if counters != nil && tx.company != nil {
-		clear(tx.company.guests) // They have read other keys in a later state, where those counters may have no room.
+	if c := tx.company; c != nil && !c.roomy && !txn.AddsOnlyTo(nil) {
+		clear(c.guests) // They have read other keys in a later state, where those counters may have no room.
 	}
 	tx.claim.Keep = tx.offer(tx.writes.list[i], id.Source(), counters, tx.claim.Position+1)
 }
 
-// mayFailToAdd reports whether the commit has an add, and no state is known that has both all its reads and room for that (X8).
-func (tx *Tx) mayFailToAdd(txn *wire.Txn) bool {
-	if tx.early == nil || len(txn.Reads) > 0 {
-		return !txn.AddsOnlyTo(nil)
+// countersLeft returns the counters that have room in some state where all the commit's reads hold, and still do after it (X8).
+func (tx *Tx) countersLeft(txn *wire.Txn) [][]byte {
+	readsAgree := len(txn.Reads) == 0 || tx.company != nil && tx.company.roomy
+	if tx.early == nil || !readsAgree || !txn.KeepsRoomIn(tx.counters) {
+		return nil
 	}
-	return !txn.AddsOnlyTo(tx.counters)
+	return tx.counters
 }
 
 // passOn is handOver for a transaction that cannot use the lock which it has got for its batch.
-func (tx *Tx) passOn(row *wire.Row, source *wire.Source) {
+func (tx *Tx) passOn(row *wire.Row, read *wire.Response) {
 	if unchanged := (&wire.Write{Value: row.Value}); tx.batch != nil && len(row.Value) <= wire.MaxEarlyBytes {
 		if row.Deleted {
 			unchanged.Kind = wire.Write_DELETE
 		}
-		tx.offer(unchanged, source, nil, 0)
+		tx.offer(unchanged, read.Source, read.Counters, 0)
 	}
 }
 

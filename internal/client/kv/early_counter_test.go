@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
@@ -121,6 +122,41 @@ func TestRunsThatReadMoreAssumeNoCounter(t *testing.T) {
 				n = -2
 			}
 			return errors.Join(tx.Put([]byte("a"), []byte(strconv.Itoa(n+1))), tx.Add([]byte(counter), 1))
+		})
+	})
+}
+
+// X8: a counter is closed and opened together with "state", by a caller that stays away from the hot key. So the chain may go on
+// meanwhile. An add by a run that has found it closed succeeds in no state.
+func TestNoRunSeesAnAddToAClosedCounter(t *testing.T) {
+	inEitherRange(t, func(f *fixture, counter string) {
+		f.put("a", "fine", counter, "0", "state", "open")
+		f.crowd(150, func(caller int, tx *waybill.Tx, wrong func(string, ...any)) error {
+			if caller == 0 {
+				time.Sleep(rand.N(5 * time.Millisecond))
+				if rand.N(2) == 0 {
+					return errors.Join(tx.Put([]byte("state"), []byte("open")), tx.Put([]byte(counter), []byte("0")))
+				}
+				return errors.Join(tx.Put([]byte("state"), []byte("closed")), tx.Put([]byte(counter), []byte("closed")))
+			}
+			var state []byte
+			var err error
+			if caller < 4 {
+				if state, err = tx.Get([]byte("state")); err != nil {
+					return err
+				}
+			}
+			value, err := tx.GetForUpdate([]byte("a"))
+			if string(value) == "never" {
+				wrong("a run saw %q", value)
+			}
+			switch {
+			case string(state) == "closed":
+				return errors.Join(err, tx.Put([]byte("a"), []byte("never")), tx.Add([]byte(counter), 1))
+			case rand.N(20) == 0:
+				err = errors.Join(err, tx.Add([]byte(counter), 1))
+			}
+			return errors.Join(err, tx.Put([]byte("a"), []byte("fine")), tx.Put(fmt.Append(nil, "z", caller), nil))
 		})
 	})
 }

@@ -35,11 +35,12 @@ type DB struct {
 	// Indexes is set on nodes. A client asks a node for its lookups.
 	Indexes Indexes
 
-	router  *route.Router
-	hot     hotKeys
-	crowded crowdedKeys
-	losers  losers
-	batches batches
+	router    *route.Router
+	hot       hotKeys
+	crowded   crowdedKeys
+	losers    losers
+	batches   batches
+	standings standings
 }
 
 // New returns a client that sends through router.

@@ -79,8 +79,8 @@ func (tx *Tx) forgetLock(key []byte) {
 }
 
 // readsOn comes before each read that is sent.
-func (tx *Tx) readsOn(lock bool) error {
-	if lock && tx.tentative && len(tx.locked) == 1 {
+func (tx *Tx) readsOn() error {
+	if tx.tentative && len(tx.locked) == 1 {
 		tx.db.crowded.noteCompany(tx.locked[0])
 		// To confirm its early read, it would hold up the key's whole queue. The next run goes without the lock.
 		if tx.early != nil && tx.script == nil && tx.claim.Position == 0 && tx.db.crowded.has(tx.early.Key) {

@@ -145,7 +145,7 @@ func (tx *Tx) climb() (bool, error) {
 func (tx *Tx) lockSight(s *sight, get *wire.Get) (*wire.Response, error) {
 	tx.willLock(s.key)
 	get.LockOwner, get.Claim = tx.lockOwner, &tx.claim
-	resp, err := tx.db.router.Do(tx.ctx, &wire.Request{Key: s.key, Get: get, Begun: true, Urgent: tx.urgent})
+	resp, err := tx.db.router.Do(tx.ctx, &wire.Request{Key: s.key, Get: get, Begun: true, Urgent: tx.asksAtOnce(s.key)})
 	if err != nil {
 		return nil, tx.lockFailed(err)
 	}
@@ -192,7 +192,7 @@ func (tx *Tx) lockHottest(holds uint64) (bool, error) {
 	}
 	switch {
 	case !tx.company.admits(own):
-		tx.passOn(top.row, resp.Source)
+		tx.passOn(top.row, resp)
 		s.missed()
 		return false, nil
 	case resp.Early:

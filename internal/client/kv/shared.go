@@ -40,6 +40,7 @@ func Read[K, V any](tx *Tx, read func(*Tx, K) (V, error), key K) (found V, err e
 	}
 	if found, err = read(tx, key); !api.HasCode(err, api.Code_NOT_FOUND) {
 		tx.err = cmp.Or(tx.err, err)
+		tx.noteLoss(err)
 	}
 	return found, route.Ended(tx.ctx, err)
 }
@@ -51,6 +52,7 @@ func (tx *Tx) ReadEach(scan iter.Seq2[*wire.Row, error]) iter.Seq2[*wire.Row, er
 		defer tx.turn.Unlock()
 		give := func(row *wire.Row, err error) bool {
 			tx.err = cmp.Or(tx.err, err)
+			tx.noteLoss(err)
 			tx.turn.Unlock()
 			defer tx.turn.Lock()
 			return yield(row, route.Ended(tx.ctx, err))

@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -29,6 +30,8 @@ type snapshot struct {
 	fresh span.Set
 	// lost is the read that could not join the others, if a refresh failed.
 	lost *wire.Span
+	// changed is a single key for which it did.
+	changed atomic.Pointer[wire.Span]
 	// uncovered says that it was lost because some range does not cover its time.
 	uncovered bool
 }
@@ -135,9 +138,12 @@ func (tx *Tx) readFresh(fresh bool, build func(at, uncertainUntil hlc.Timestamp)
 	}
 	// Moving just above the uncertain version could chase a hot key for ever. A read of the present
 	// is certain at once.
-	if resp, err = router.Do(tx.ctx, build(0, 0)); err != nil {
-		return nil, nil, err
+	if lacksRows(resp) {
+		if resp, err = router.Do(tx.ctx, build(0, 0)); err != nil {
+			return nil, nil, err
+		}
 	}
+	tx.urgent = tx.urgent || resp.Contended
 	bound = resp.Bound
 	if resp.Timestamp < s.at {
 		resp, err = router.Do(tx.ctx, build(s.at, 0))
@@ -145,6 +151,9 @@ func (tx *Tx) readFresh(fresh bool, build func(at, uncertainUntil hlc.Timestamp)
 	}
 	return resp, bound, tx.moveUp(resp.Timestamp)
 }
+
+// lacksRows reports whether a read has yet to be made at the present. A locking get that is uncertain may have been already.
+func lacksRows(resp *wire.Response) bool { return resp == nil || resp.Uncertain && len(resp.Rows) == 0 }
 
 // uncovered makes a conflict of a snapshot that has passed out of the kept history, or that came from a
 // clock far ahead. The caller named no time, and a new transaction may succeed.
@@ -180,7 +189,10 @@ func (tx *Tx) refresh(ctx context.Context, read *wire.Span, refresh *wire.Refres
 		return db.refreshAtNode(ctx, &wire.RefreshLookup{Entries: read, From: refresh.From, To: refresh.To, Run: stamp})
 	}
 	if len(read.End) == 0 {
-		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh, Run: stamp})
+		_, err := db.router.Do(ctx, &wire.Request{Key: read.Start, Refresh: refresh, Run: stamp, Urgent: tx.urgent})
+		if api.HasCode(err, api.Code_CONFLICT) {
+			tx.snapshot.changed.Store(read)
+		}
 		return err
 	}
 	pieces, err := cut(read.Span(), db.router.Ranges(ctx, read.Span()), noLimit)

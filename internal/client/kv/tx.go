@@ -30,6 +30,9 @@ type Tx struct {
 	readOnly bool
 	// managed says that Commit is not what ends it, and that it knows of its earlier runs.
 	managed bool
+	// byHand says that its program may retry it, and first is the key that it read first.
+	byHand bool
+	first  string
 
 	snapshot snapshot
 	writes   writeSet
@@ -123,11 +126,12 @@ func liveOr(row *wire.Row, err error) (*wire.Row, error) {
 
 // fetch reads a key in the snapshot. An absent one gives a deleted row.
 func (tx *Tx) fetch(key []byte, lock, timed bool) (*wire.Row, error) {
+	tx.opensWith(key)
 	tx.timed = tx.timed || timed
 	if row := tx.staged(key, timed); row != nil {
 		return row, nil
 	}
-	if err := tx.readsOn(lock); err != nil {
+	if err := tx.readsOn(); err != nil {
 		return nil, err
 	}
 	lock = lock && !tx.skips(key) || tx.queuesFor(key)
@@ -311,7 +315,9 @@ func (tx *Tx) commit() (hlc.Timestamp, error) {
 		tx.db.crowded.add(tx.lostOn)
 	}
 	if err != nil {
-		return 0, tx.uncovered(nil, err)
+		err = tx.uncovered(nil, err)
+		tx.noteLoss(err)
+		return 0, err
 	}
 	tx.forgetUnwritten()
 	if tx.locked, tx.scanned = nil, nil; tx.early != nil {

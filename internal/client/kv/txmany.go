@@ -26,7 +26,7 @@ type keyRead struct {
 
 func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 	tx.timed = true
-	if err := tx.readsOn(lock); err != nil {
+	if err := tx.readsOn(); err != nil {
 		return nil, err
 	}
 	rows, reads := make([]*wire.Row, len(wanted)), make([]keyRead, 0, len(wanted))
@@ -34,6 +34,7 @@ func (tx *Tx) getMany(wanted [][]byte, lock bool) ([]*wire.Row, error) {
 		if err := checkKey(key); err != nil {
 			return nil, err
 		}
+		tx.opensWith(key)
 		if i := tx.writes.find(key); i >= 0 {
 			var err error
 			if rows[place], err = tx.written(i, lock); err != nil {
@@ -106,15 +107,14 @@ func (tx *Tx) readTogether(reads []keyRead) error {
 			return err
 		}
 	}
-	present := func(read keyRead) bool { return read.resp == nil || read.resp.Uncertain }
 	var moved []*keyRead
 	for i := range reads {
-		if present(reads[i]) {
+		if resp := reads[i].resp; resp == nil || resp.Uncertain {
 			moved = append(moved, &reads[i])
 		}
 	}
 	if err := tx.readSome(reads, func(read keyRead) *wire.Request {
-		if !present(read) {
+		if !lacksRows(read.resp) {
 			return nil
 		}
 		return tx.getRequest(read.span.Start, 0, 0, read.lock)
@@ -153,7 +153,7 @@ func (tx *Tx) readSome(reads []keyRead, build func(keyRead) *wire.Request) error
 	responses, err := tx.db.doReads(tx.ctx, requests)
 	for i, resp := range responses {
 		asked[i].resp = resp
-		if requests[i].Get.LockOwner != 0 && !resp.Uncertain {
+		if requests[i].Get.LockOwner != 0 && !lacksRows(resp) {
 			tx.heardOfLock(asked[i].span.Start, resp)
 		}
 	}

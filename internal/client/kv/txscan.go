@@ -17,6 +17,7 @@ import (
 // If it stops early, by its limit or by a break, only the keys that it passed count as read.
 func (tx *Tx) Scan(s span.Span, o ScanOptions) iter.Seq2[*wire.Row, error] {
 	return func(yield func(*wire.Row, error) bool) {
+		tx.opensWith(s.Start)
 		c, err := newCursor(s, o)
 		c.ofPresent = true // A transaction that writes nothing would not conflict with the rows of a restore (I10).
 		err = cmp.Or(tx.confirm(), err, tx.sumIn(s))

@@ -248,8 +248,8 @@ func (st *stream) serve(req *wire.Request, waited time.Duration, to submitter) {
 		return
 	}
 	done := func(resp *wire.Response) {
-		// A hot key's next turn waits for the vote.
-		resp.Contended = resp.Contended || req.Urgent && req.Prepare != nil
+		// A hot key's next turn waits for the vote or the refresh.
+		resp.Contended = resp.Contended || req.Urgent && (req.Prepare != nil || req.Refresh != nil)
 		st.answer(req, held, st.resubmit, resp)
 	}
 	if err := st.check(req); err != nil {

@@ -30,12 +30,14 @@ type Call struct {
 	// on without the lock.
 	met, counted, unlocked bool
 	heat                   uint32
+	// overtaken says that a locking get has met a version above its timestamp, and reads the present instead.
+	overtaken bool
 	// chain and agreesUntil are as in its answer.
 	chain       uint64
 	agreesUntil hlc.Timestamp
 	// everywhere and counters are for the intent of a commit.
 	everywhere []*command.Version
-	counters   [][]byte
+	counters   txn.Proof
 	// overtaker is the last write in flight that a commit has waited for, because it read one of its keys.
 	overtaker *txn.Intent
 	// arrival is the range's high-water mark when a current read first got this far.

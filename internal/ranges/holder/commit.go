@@ -90,7 +90,7 @@ func (h *committer) decide(c *Call, plan *txn.Plan) verdict {
 			return respond(&wire.Response{Yielded: true})
 		}
 		if c.everywhere = h.everywhere(req, plan); err == nil {
-			c.counters = h.roomy(req, plan)
+			c.counters = h.roomy(c, plan, ts)
 		}
 		if !h.dequeue(req.Id, err == nil) && err == nil {
 			h.txns.Queue.Overtake(plan.Writes)

@@ -85,7 +85,11 @@ func (h *reader) lock(c *Call, now hlc.Timestamp) (hot bool, v verdict) {
 		readEarlyBeside.Hit()
 	}
 	resp := &wire.Response{Early: true, Timestamp: h.highWater.Present(now), Rows: []*wire.Row{{Value: row.Value, Deleted: row.Deleted}}}
-	resp.Source, resp.Counters = h.txns.Show(row, mono)
+	source, proof := h.txns.Show(row, get.LockOwner, get.Beside, mono)
+	resp.Source, resp.Counters = source, proof.Counters
+	if resp.Roomy = get.Beside != nil && proof.At != 0; resp.Roomy {
+		c.agreesUntil = min(c.agreesUntil, proof.At)
+	}
 	c.tellOfLock(resp, hot)
 	return hot, respond(resp)
 }

@@ -90,15 +90,16 @@ func (h *committer) lineUp(c *Call, whole *txn.Plan, now hlc.Timestamp) (e evalu
 		return e, await(turn)
 	}
 	e, v = h.enter(c, plan, nil, h.contested(c, req.Id, plan), now)
-	if v.stops() || !crosses && h.txns.Queue.Empty() {
+	if c.counters = h.txns.Inherited(whole); v.stops() || !crosses && h.txns.Queue.Empty() {
 		return e, v
 	}
 	if places, behind := h.txns.Places(&c.party, plan, mono); behind || crosses {
 		e.trial = &txn.Queued{ID: req.Id, Since: min(c.party.Claim.Since, now), Keys: places, Writes: plan.Writes,
 			Spoilable: plan.Txn.MayConflict(), Crosses: crosses, Blind: blind, Origin: h.txns.Queue.OriginOf(req.Id, whole)}
 		if crosses {
-			e.trial.Parts, e.trial.Adds, e.trial.Assumes = whole.Footprint(bounds), whole.Shareable(), h.txns.Assumes(whole)
+			e.trial.Parts, e.trial.Adds = whole.Footprint(bounds), whole.Shareable()
 		}
+		e.trial.Inherit(c.counters)
 		e.source = h.unknownSource(plan, true)
 		e.expected, e.trial.Unproven = h.txns.Expected(plan, mono), !h.txns.Queue.Proves(e.trial, whole, plan, mono)
 	}
@@ -140,14 +141,12 @@ func (h *committer) staleRead(c *Call, plan *txn.Plan) []byte {
 
 // enqueue ends a trial.
 func (h *committer) enqueue(c *Call, trial *txn.Queued, tried *txn.Plan, failed bool) verdict {
-	switch trial.Doubtful = failed; {
-	case failed || trial.Unproven:
-	case trial.Assumes:
-		trial.Counters = trial.Adds
-	default:
-		trial.Counters = tried.Roomy()
+	if trial.Doubtful = failed; failed || trial.Unproven {
+		trial.Proof = txn.Proof{}
+	} else {
+		trial.Proof = txn.Left(trial.Proof, tried)
 	}
-	h.txns.PassOn(trial.ID, tried.Txn, trial.Counters)
+	h.txns.PassOn(trial.ID, tried.Txn, trial.Proof)
 	h.txns.Queue.Add(trial)
 	if v := h.awaitPlace(c, trial, h.env.Mono()); v.stops() {
 		return v
@@ -195,17 +194,27 @@ func (h *committer) everywhere(req *wire.Commit, plan *txn.Plan) []*command.Vers
 	return nil
 }
 
-// roomy returns the counters that a commit, which is being decided, leaves with room.
-func (h *committer) roomy(req *wire.Commit, plan *txn.Plan) (counters [][]byte) {
-	switch queued := h.txns.Queue.Find(req.Id); {
-	case req.Attempt == nil:
-		if counters = plan.Roomy(); queued == nil {
-			h.txns.PassOn(req.Id, plan.Txn, counters)
-		}
-	case queued != nil:
-		counters = h.txns.Decided(queued, req.Roomy)
+// roomy returns the proof of a commit that is being decided.
+func (h *committer) roomy(c *Call, plan *txn.Plan, at hlc.Timestamp) txn.Proof {
+	req := c.Request.Commit
+	var left txn.Proof
+	queued := h.txns.Queue.Find(req.Id)
+	if queued != nil && !queued.Doubtful {
+		left = queued.Proof
 	}
-	return counters
+	switch {
+	case req.Attempt == nil && queued == nil:
+		left = txn.Left(c.counters, plan)
+		h.txns.PassOn(req.Id, plan.Txn, left)
+		fallthrough
+	case req.Attempt == nil:
+		return h.txns.Decided(queued, left, plan.Shareable(), plan.Roomy(), at)
+	case queued == nil:
+		return txn.Proof{}
+	case req.Roomy:
+		return h.txns.Decided(queued, left, queued.Adds, queued.Adds, at)
+	}
+	return h.txns.Decided(queued, left, queued.Adds, nil, at)
 }
 
 // dequeue takes a transaction's commit out of the queue, if it is there, and reports whether it was.

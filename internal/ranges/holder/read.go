@@ -55,6 +55,10 @@ func uncertain(ts hlc.Timestamp) *wire.Response {
 
 func (h *reader) get(c *Call) Wait {
 	get := c.Request.Get
+	at := get.Timestamp
+	if c.overtaken {
+		at = 0
+	}
 	var r reading
 	var hot bool
 	var written *wire.Row
@@ -66,8 +70,8 @@ func (h *reader) get(c *Call) Wait {
 				return v
 			}
 		}
-		r, v = h.pick(c, now, get.Timestamp, get.UncertainUntil)
-		until = max(r.at, uncertainUntil(get.Timestamp, get.UncertainUntil))
+		r, v = h.pick(c, now, at, get.UncertainUntil)
+		until = max(r.at, uncertainUntil(at, get.UncertainUntil))
 		written = h.txns.Intents.Written(c.Request.Key, until)
 		return v
 	})
@@ -89,6 +93,11 @@ func (h *reader) lookUp(c *Call, r reading, until hlc.Timestamp, written *wire.R
 		e.Value, e.Timestamp, e.Deleted = written.Value, written.Timestamp, written.Deleted
 	}
 	if e.Timestamp > r.at {
+		// Its sender would next ask for the present, and keep the lock from others for that round trip.
+		if get.LockOwner != 0 && get.Room == 0 && !get.AtOnce && !c.overtaken && err == nil {
+			c.overtaken = true
+			return h.get(c)
+		}
 		return h.finish(c, r, uncertain(e.Timestamp), err)
 	}
 	if err == nil && absent(e) {
@@ -101,7 +110,7 @@ func (h *reader) lookUp(c *Call, r reading, until hlc.Timestamp, written *wire.R
 		row      wire.Row
 		rows     [1]*wire.Row
 	}{}
-	reply.response.Timestamp = r.at
+	reply.response.Timestamp, reply.response.Uncertain = r.at, c.overtaken
 	c.tellOfLock(&reply.response, hot)
 	if e.Timestamp != 0 {
 		reply.row.Value, reply.row.Timestamp, reply.row.Deleted = e.Value, e.Timestamp, e.Deleted

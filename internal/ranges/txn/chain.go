@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type Origin struct {
 	unconditional bool
 	key           []byte
 	readAt        hlc.Timestamp
+	// roomAt is the time of the proof that it has inherited, or zero.
+	roomAt hlc.Timestamp
 }
 
 // Chain returns a number that stays the same only while every queued commit does as expected.
@@ -39,6 +42,11 @@ func (q *Queue) Chain() uint64 {
 	return q.chain
 }
 
+// agreed reports whether an early read was found to agree with its run's other reads, and the chain is still as it was then.
+func (q *Queue) agreed(early *wire.Condition) bool {
+	return early.GetChain() != 0 && early.Chain == q.chain
+}
+
 // OriginOf returns that of a whole transaction which has passed its trial, and is about to be queued.
 func (q *Queue) OriginOf(id *wire.TxnID, p *Plan) Origin {
 	t, early := p.Txn, p.Txn.Early()
@@ -47,7 +55,7 @@ func (q *Queue) OriginOf(id *wire.TxnID, p *Plan) Origin {
 	case len(t.Conditions) > 1 || len(t.Conditions) == 1 && early == nil: // Nobody has seen those to hold.
 	case len(t.Reads) == 0:
 		o.unconditional, o.key, o.readAt = early == nil, early.GetKey(), hlc.Max
-	case early != nil && early.Chain != 0 && early.Chain == q.chain:
+	case q.agreed(early):
 		o.key = early.Key
 	case early == nil && id.Born != 0 && writesAnchor && p.read(i):
 		o.key = id.Anchor
@@ -68,17 +76,6 @@ func (q *Queue) Proves(c *Queued, whole, tried *Plan, now time.Duration) bool {
 	})
 }
 
-// Show names the commit whose row [Scheduler.LockingRead] has just returned, and the counters that it leaves with room.
-func (s *Scheduler) Show(row *wire.Row, now time.Duration) (source *wire.Source, counters [][]byte) {
-	if c := s.Queue.expectedWriter(row.Key, now); c != nil {
-		source, counters = c.ID.Source(), c.Counters
-	} else {
-		source, counters = &wire.Source{Timestamp: row.Timestamp}, s.Intents.lastCommit(row.Key).Counters
-	}
-	s.Locks.setBasis(row.Key, basis{source, counters})
-	return source, counters
-}
-
 // Precedes reports whether a transaction commits if whatever is proposed now does. For a trial, it is enough that it is expected to.
 func (s *Scheduler) Precedes(id *wire.TxnID, trial bool) bool {
 	if in := s.Intents.Deciding(id); in != nil {
@@ -97,8 +94,8 @@ func (s *Scheduler) Agrees(key []byte, beside *wire.Beside) (until hlc.Timestamp
 			continue
 		}
 		o := c.Origin
-		until = min(until, o.readAt)
-		if c.Assumes || !o.unconditional && !bytes.Equal(o.key, key) || beside.Newest > until || mayWrite(o.Everywhere, beside) {
+		until = min(until, o.readAt, cmp.Or(o.roomAt, hlc.Max))
+		if c.Assumes && o.roomAt == 0 || !o.unconditional && !bytes.Equal(o.key, key) || beside.Newest > until || mayWrite(o.Everywhere, beside) {
 			chainDisagreed.Hit()
 			return 0, c.Gone()
 		}

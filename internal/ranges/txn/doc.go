@@ -75,9 +75,9 @@
 // which it saw has committed. Before the run reads on, returns or panics, it waits until that value has committed. If
 // it does not commit, the run is thrown away. No early read sees a commit that has been barred, or one whose
 // conditions, gets and adds its anchor has not all tried, or one that rests on such a commit. An add is assumed in
-// place of a trial if the transaction has read nothing else, and the commit that it read early added to that counter
-// and left it within the bounds for sharing (X13). That commit's state is then one in which the whole chain succeeds.
-// No run that reads other keys sees such a commit.
+// place of a trial if a recent commit of the key left that counter within the bounds for sharing (X13), and each commit
+// since has built on the one before. All their other reads must hold at that commit's time, as must those of a run that
+// sees them. Its state is then one in which the whole chain succeeds.
 //
 // A replay makes its other reads as of the early one. Those reads, and the reads of all undecided commits that it
 // builds on, must hold at one timestamp, and none of those commits may write them. The run then sees what it would if
@@ -119,7 +119,8 @@
 //
 // Everything else goes by age: Begin, all other languages, and an Update that scans, reads over 32 keys, takes over 50
 // ms or has had eight replays. Where the two orders meet, one that goes by age takes a replay's lower locks, whichever
-// is older. Having a lock, a transaction may still wait for that key's commits that are under way.
+// is older. Having a lock, a transaction may still wait for that key's commits that are under way. One from Begin takes
+// over the age of one in the same client that began with the same read and has just had a conflict.
 //
 // Once it is under way, it waits for no lock. A part is in its range's log, and cannot be taken away like a lock. So
 // here the older waits, and the younger gives way (wait-die):

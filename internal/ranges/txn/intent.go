@@ -21,8 +21,8 @@ type Intent struct {
 	Decides *wire.TxnID
 	// Everywhere has a commit's writes in all ranges, or is nil if those are not known.
 	Everywhere []*command.Version
-	// Counters are some to which a commit adds, and which then still have room.
-	Counters [][]byte
+	// Counters are some that have room after a commit.
+	Counters Proof
 
 	Part *command.Part
 	// Durable says that its command has applied, and Resolving that a part's removal is proposed.

@@ -47,10 +47,11 @@ type Queued struct {
 	Doubtful bool
 	// Unproven says that no state is known in which it makes those writes, so no early read sees them (X8).
 	Unproven bool
-	// Assumes says that its adds are untried, and proven only by those of the commit that it built on.
-	Assumes bool
-	// Adds are the counters that it may share. Counters are those of them that the next commit may assume to have room.
-	Adds, Counters [][]byte
+	// Inherits says that its proof comes from the commit that it built on, and Assumes that it has untried adds which rest on that.
+	Inherits, Assumes bool
+	// Adds are the counters that it may share.
+	Adds  [][]byte
+	Proof Proof
 	// Spoilable says that it has read something, and so can be made to conflict.
 	Spoilable bool
 	// Crosses says that it has parts in other ranges, Blind that those read nothing, and Preparing that
