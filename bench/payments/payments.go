@@ -41,7 +41,8 @@ const Help = `Transfers read and then write two accounts, and add an entry:
   wide      as transfer, but one in a hundred has twenty accounts
   slow      as transfer, but one in a hundred thinks for 20 ms before it writes
 Their styles are lock (Update with GetForUpdate, the default), many (GetManyForUpdate), get (Get),
-begin (Begin and Get, retried at once), mixed (all those), http (retried at once) and httplock (locks after a conflict).
+begin (Begin and Get, retried at once), mixed (all those), add (lock, and an Add to one counter),
+http (retried at once) and httplock (locks after a conflict).
 
 Posts change a header of the caller's own, write an event, and add to counters:
   total  one counter     totals  two of four     nototal  none
@@ -54,6 +55,8 @@ type transfer struct {
 	accounts   []int
 	// think is how long it takes between its reads and its writes.
 	think time.Duration
+	// counted says that it also adds one to a total.
+	counted bool
 }
 
 func (t transfer) change(leg int) int {

@@ -43,6 +43,9 @@ func (t transfer) entry() (name, value []byte) {
 	for leg, key := range t.keys() {
 		value = fmt.Appendf(value, `,"%s":%d`, key, t.change(leg))
 	}
+	if t.counted {
+		value = fmt.Appendf(value, `,"%s":1`, key("total", 0))
+	}
 	value[0] = '{'
 	return fmt.Appendf(key("entry", scatter(t.id)), "/%d", t.id), append(value, '}')
 }
@@ -131,7 +134,7 @@ func errStyle(style string) error { return fmt.Errorf("this shape has no style %
 
 // readers read a transfer's accounts in the styles of the Go client.
 var readers = map[string]func(*waybill.Tx, [][]byte) ([]waybill.Row, error){
-	"lock": inTurn((*waybill.Tx).GetForUpdate), "many": (*waybill.Tx).GetManyForUpdate,
+	"lock": inTurn((*waybill.Tx).GetForUpdate), "add": inTurn((*waybill.Tx).GetForUpdate), "many": (*waybill.Tx).GetManyForUpdate,
 	"get": inTurn((*waybill.Tx).Get), "begin": inTurn((*waybill.Tx).Get),
 }
 
@@ -156,6 +159,7 @@ func (c *cluster) transfer(ctx context.Context, style string, caller int, t tran
 	if read == nil {
 		return 0, errStyle(style)
 	}
+	t.counted = style == "add"
 	move := func(tx *waybill.Tx) error {
 		runs++
 		rows, err := read(tx, keys)
@@ -165,6 +169,9 @@ func (c *cluster) transfer(ctx context.Context, style string, caller int, t tran
 		time.Sleep(t.think)
 		for leg, key := range keys {
 			err = cmp.Or(err, tx.Put(key, plus(rows[leg].Value, t.change(leg))))
+		}
+		if t.counted {
+			err = cmp.Or(err, tx.Add(key("total", 0), 1))
 		}
 		return cmp.Or(err, tx.Put(t.entry()))
 	}
