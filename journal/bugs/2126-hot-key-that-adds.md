@@ -5,8 +5,8 @@
 **Cause.** Since [1405](1405-early-read-past-a-false-condition.md), no run saw early the write of a commit with an untried add, and the client handed on no write that came with an add.
 Each turn then held a round of prepares, or at least a round trip.
 
-**Fix.** An add is [assumed](../decisions/assumed-adds.md) to succeed if the commit that the transaction built on added to the same counter and left it room.
+**Fix.** An add is [assumed](../decisions/assumed-adds.md) to succeed if a recent commit of its chain added to the same counter and left it room.
 
-**Left.** A transaction that reads a second key, or adds to a counter that the one before it did not, still costs the key a round of prepares.
+**Left.** A transaction that adds to another counter than those before it still costs the key a round of prepares.
 
-**Tests.** `TestHotKeyKeepsItsRateWhenItsTransactionsAdd`, on simulated time. The decision lists those of its safety.
+**Tests.** `TestHotKeyKeepsItsRateWhenItsTransactionsAdd` and `TestHotKeyKeepsItsRateInCompany`, on simulated time. The decision lists those of its safety.

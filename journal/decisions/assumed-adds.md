@@ -82,7 +82,30 @@ With no add, the medians are up to a tenth lower in both tables. These runs cann
 
 The simulator's hot lists make no adds. With an add put into most of their turns, for one trial, 40 seeds passed. Three seeds that were counted assumed 0, 4 and 6 adds, so that is weak evidence.
 
+## Beside other reads
+
+At first a transaction that read a second key, or followed one with no add, still cost its key a round of prepares. Now the proof has a time: that of the last decided commit which added to all its counters.
+Each commit since has built on the one before, so they all succeed, in turn, in that commit's state. The anchor already told a replay up to when its other rows may have been written (X8). That bound now is no later than the proof.
+This replaces the fourth rule above. No field is new: an answer with `roomy` says that the bound was lowered, so a client beside an older node keeps the old rule.
+
+| Rule | Otherwise | Test |
+|---|---|---|
+| The chain's other rows, and those of a run that sees it, are no newer than the proof | One of them could tell of a put of the counter | `TestNoRunSeesAnAddToAClosedCounter`, `TestCommitThatAssumesAgreesOnlyWithRowsOfItsProof` |
+| A proof's time moves up only along commits that built on it | A stranger in between may have read anything | `TestProofAdvancesOnlyAlongItsChain` |
+| At most 64 commits in a row pass on a counter that they do not add to | A put of it would go unnoticed for ever | `TestWhichAddsAreAssumed` |
+
+Commits a second in the simulator, [as here](retries-by-hand.md#what-each-change-gains), one run each. The last column is of the same shape with no add.
+
+| | Before | After | No add |
+|---|---|---|---|
+| One hot key, and every second transaction adds | 1,798 | 10,401 | 11,500 |
+| One hot account, any other, and a counter | 445 | 3,846 | 3,900 |
+| `transfer` with a counter | 2,756 | 8,105 | 7,200 to 10,400 |
+| The same, and every second one adds | 4,583 | 9,173 | |
+| One hot key, and one of three counters | 733 | 753 | 11,500 |
+
 ## What is left
 
-A transaction that reads a second key, or whose counters the one before it did not add to, still costs its key a round of prepares. So does one that follows a transaction with no add.
-To cover those, the anchor would have to know over which times each counter had room, and intersect them with the times at which the reads hold.
+Transactions that add to different counters still cost their key a round of prepares, since no one commit shows that all have room.
+A part keeps puts from its counter between its vote and its commit. So the anchor could join the counters of commits whose times overlap, but that would reach only three or four.
+To cover any number, a replay would have to read each counter past its undecided adds.
