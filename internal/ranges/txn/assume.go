@@ -104,7 +104,8 @@ func (s *Scheduler) Inherited(whole *Plan) Proof {
 	}
 	p := k.basis.Proof
 	agreed := p.At != 0 && p.At <= t.ReadTimestamp && k.basis.owner == t.LockOwner && s.Queue.agreed(early)
-	if p.untried++; hasAll(whole.Shareable(), p.Counters) {
+	p.untried++
+	if hasAll(whole.Shareable(), p.Counters) {
 		p.untried = 0
 	}
 	if len(t.Reads) > 0 && !agreed || p.untried > maxUntried {
