@@ -903,7 +903,7 @@ type Response struct {
 	Source *Source `protobuf:"bytes,120,opt,name=source,proto3" json:"source,omitempty"`
 	// With early: counters that have room for many more adds, in the state that the commit leaves.
 	Counters [][]byte `protobuf:"bytes,121,rep,name=counters,proto3" json:"counters,omitempty"`
-	// Prepare: the part shares its counters, so they have such room.
+	// Prepare: the part shares its counters, so they have such room. With early: agrees_until is no later than that state.
 	Roomy bool `protobuf:"varint,122,opt,name=roomy,proto3" json:"roomy,omitempty"`
 	// Get with a lock: about how many such reads of the key have met another transaction in the last second, and whether this one did.
 	Heat uint32 `protobuf:"varint,60,opt,name=heat,proto3" json:"heat,omitempty"`
