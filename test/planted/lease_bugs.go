@@ -20,7 +20,7 @@ var leaseBugs = []bug{
 	},
 	{
 		"R7", "a steady voter does not compare the candidate's log with its own",
-		[]edit{{"internal/ranges/consensus/elect.go", "s.state.Term || s.outruns(request) {", "s.state.Term || behind && false {"}},
+		[]edit{{"internal/ranges/consensus/elect.go", "s.state.Term || s.outruns(request) {", "s.state.Term {"}},
 		consensusTests, "TestASteadyVoterRefusesAShorterLog",
 	},
 	{
