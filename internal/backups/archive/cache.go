@@ -186,8 +186,9 @@ func (c *Cache) newest(ctx context.Context, plan *chainpb.Plan, layer *chainpb.L
 }
 
 func (c *Cache) newestInBlock(ctx context.Context, plan *chainpb.Plan, layer *chainpb.Layer, ref *chainpb.Ref) (*rows.Entry, error) {
-	hashes, err := c.keysIn(ctx, ref)
-	if _, mayHave := slices.BinarySearch(hashes, c.hash(plan.Spans[0].Start)); err != nil || !mayHave {
+	wanted := c.hash(plan.Spans[0].Start)
+	hashes, err := c.keysIn(ctx, ref, wanted)
+	if _, mayHave := slices.BinarySearch(hashes, wanted); err != nil || !mayHave {
 		return nil, err
 	}
 	b, err := c.block(ctx, ref)
@@ -211,16 +212,20 @@ func withRoots(plan *chainpb.Plan, layers []*chainpb.Layer, roots [][]*chainpb.R
 
 func (c *Cache) hash(key []byte) uint32 { return uint32(maphash.Bytes(c.seed, key)) }
 
-func (c *Cache) keysIn(ctx context.Context, ref *chainpb.Ref) ([]uint32, error) {
+// keysIn keeps the block itself only if it has a key with the wanted hash. One get would otherwise push out a block for every link.
+func (c *Cache) keysIn(ctx context.Context, ref *chainpb.Ref, wanted uint32) ([]uint32, error) {
 	return c.keys.get(ctx, string(ref.Sha256), func() (hashes []uint32, _ int, _ error) {
-		b, err := c.block(ctx, ref)
+		stored, err := pack.ReadBlock(ctx, c.src, ref)
 		if err != nil {
 			return nil, 0, err
 		}
-		r := pack.NewReader(ctx, b.alone(), []*chainpb.Ref{ref}, span.Set{ref.Span()}, pack.Ahead{})
+		r := pack.NewReader(ctx, heldBlock{ref, stored}.alone(), []*chainpb.Ref{ref}, span.Set{ref.Span()}, pack.Ahead{})
 		defer r.Close()
 		for r.Next() {
 			hashes = append(hashes, c.hash(r.Entry.Key))
+		}
+		if slices.Contains(hashes, wanted) {
+			c.blocks.put(string(ref.Sha256), stored, len(stored))
 		}
 		slices.Sort(hashes)
 		hashes = slices.Clone(slices.Compact(hashes))

@@ -92,11 +92,9 @@ func (c *Cache) Window(ctx context.Context, plan *chainpb.Plan, reverse bool, we
 }
 
 // Keep makes what a scan has left of a window the answer for the keys that it has yet to pass.
-func (c *Cache) Keep(ctx context.Context, asOf hlc.Timestamp, keys span.Span, reverse bool, left Window) {
+func (c *Cache) Keep(asOf hlc.Timestamp, keys span.Span, reverse bool, left Window) {
 	// Its rows were counted with their window. They outlast that only while the scan keeps up with the reading of other windows.
-	_, _ = c.windows.get(ctx, windowName{asOf, string(keys.Start), string(keys.End), reverse}, func() (Window, int, error) {
-		return left, len(keys.Start) + len(keys.End), nil
-	})
+	c.windows.put(windowName{asOf, string(keys.Start), string(keys.End), reverse}, left, len(keys.Start)+len(keys.End))
 }
 
 func (c *Cache) readWindow(ctx context.Context, plan *chainpb.Plan, h heading, weight uint64) (w Window, _ error) {

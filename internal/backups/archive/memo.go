@@ -46,6 +46,15 @@ func (m *memo[K, V]) get(ctx context.Context, key K, load func() (V, int, error)
 	}
 }
 
+// put keeps a value that the caller has at hand.
+func (m *memo[K, V]) put(key K, value V, bytes int) {
+	l := &loaded[V]{done: make(chan struct{}), value: value, bytes: bytes}
+	close(l.done)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.keep(key, l)
+}
+
 func (m *memo[K, V]) find(key K) (l *loaded[V], isNew bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -63,7 +63,7 @@ func (s *Store) scan(ctx context.Context, v *view, req *wire.Request) (*wire.Res
 		} else {
 			rest = span.Span{Start: span.Next(last), End: wanted.End}
 		}
-		s.cache.Keep(ctx, plan.AsOf, rest, scan.Reverse, archive.Window{Rows: w.Rows[taken:], Rest: w.Rest})
+		s.cache.Keep(plan.AsOf, rest, scan.Reverse, archive.Window{Rows: w.Rows[taken:], Rest: w.Rest})
 	}
 	switch {
 	case rest.Empty():
