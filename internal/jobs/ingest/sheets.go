@@ -17,6 +17,10 @@ var (
 	probeSheetsDeclined = probe.New("restore_sheets_sent_again_as_rows")
 )
 
+// LargeScale is the scale of which a few blocks fill the bytes that a node may have in flight. As many may go of any larger scale,
+// since one at a time would leave the disks idle.
+const LargeScale = 4
+
 // SheetWriter is a Writer for users' keys under the rule RESERVE. It sends its rows as sheets, which a range stores without
 // unpacking them. One goroutine uses it.
 type SheetWriter struct {
@@ -139,7 +143,8 @@ func (s *SheetWriter) flush() error {
 		return nil
 	}
 	s.block, block.span.End, w.added = sheets{}, span.Next(w.last), w.added+block.rows
-	weight := int64(min(len(block.stored), w.p.limits.InFlightBytes))
+	discount := max(s.blockBytes/(LargeScale*w.p.limits.BlockBytes), 1)
+	weight := int64(min(len(block.stored)/discount, w.p.limits.InFlightBytes))
 	if err := w.p.inFlight.Acquire(w.ctx, weight); err != nil {
 		return w.failure(err)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/dispatch"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -37,11 +38,21 @@ func (r *run) unitBytes(plan *chainpb.Plan, total uint64) uint64 {
 // sheetScale returns that of wire.RestoreUnitRequest, for total bytes of a plan. Each block becomes a table, and a store
 // that gets too many writes them again to join them. Small blocks take less memory, and are sooner on their way.
 func (r *run) sheetScale(ctx context.Context, total uint64) (uint32, error) {
-	const bytesPerStep, largest = 256 << 20, 4
 	if has, err := r.Has(ctx, protocol.Sheets); !has || r.req.ReplaceSpan {
 		return 0, err
 	}
-	return uint32(min(1+total/uint64(max(len(r.DB.Router().Stores()), 1))/bytesPerStep, largest)), nil
+	return scaleFor(total / uint64(max(len(r.DB.Router().Stores()), 1))), nil
+}
+
+// scaleFor is sheetScale by each store's share of the plan. With three replicas, a store gets up to three times that share.
+func scaleFor(share uint64) uint32 {
+	const bytesPerStep = 256 << 20
+	// A store of over 128 GiB joins tables of 16 MiB. None joins those of 64.
+	const hugeShare, hugeScale = 32 << 30, 16
+	if share >= hugeShare {
+		return hugeScale
+	}
+	return uint32(min(1+share/bytesPerStep, ingest.LargeScale))
 }
 
 // mergeAll has the nodes merge whatever is not done yet. Progress is kept as keys, so it holds however
