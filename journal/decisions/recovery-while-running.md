@@ -25,3 +25,32 @@ The surveys, the planner, the share and the code that carries it out are those o
 | Bounded the commits in doubt by its own end | They end where the attempts do, a whole wait before any is marked. So no commit in flight is refused |
 | Had every job resumed by a new owner | Owners let their jobs go, but for imports while the cluster's tables are sound. A commit counts their rows |
 | Ended every index | A recovered range shows no row until the indexes over it have ended. Other indexes stay |
+
+## Results
+
+Twenty-four processes shared four cores with their client, on a machine whose load was about 95 on 32 cores, of which the host took 5 to 6. Each of 240 calls a second wrote two new keys in two of 240 ranges,
+half of them under own IDs, and read one back. Two nodes of one range were killed, and their stores deleted (`TestRecoveryAmongManyNodes`).
+Where the cluster's own ranges were hit, calls under own IDs do not count as those of other ranges.
+
+| Ranges recovered | Cluster's own among them | First served after | The command took | Calls of other ranges meanwhile | Failed | Longest, and before the loss |
+|---|---|---|---|---|---|---|
+| 11 | Yes | 22.0 s | 32 s | 3,254 | 0 | 1.3 s, 0.7 s |
+| 7 | No | 23.5 s | 32 s | 6,501 | 0 | 1.6 s, 0.5 s |
+| 17 | Yes | 23.0 s | 37 s | 3,444 | 0 | 1.7 s, 0.8 s |
+
+About 20 s of each is the lost nodes' lease. No write was lost in these runs, so the scenes in simulated time make survivors lag. There no call of another range took half a second.
+Three earlier runs were on a busier machine, two of them at 640 calls a second. Two passed. In the first, at a load of over 200, a call passed its 5 s before any node was lost.
+
+A plan for 60,000 ranges on 120 nodes, from made-up surveys of 74 MB, took 19 s of CPU. An index of the replicas by range made that 8 s. One command makes three such plans. No cluster of that size has been tried.
+
+## A wrong guess
+
+Repeats were taken for an operator's slip. But a Go client ends its connections when it hears that nodes were given up (R22), so the command often repeats itself after some seconds.
+The repeat ended attempts again, which put ten more seconds of commits in doubt. A survivor now ends them once for each list of lost stores. The repeat still waits out the lease again, so the command returns later than the ranges do.
+
+## Limits
+
+- Commits in doubt run from the whole time to the command, not to the loss. A bound from the lost nodes' last sign of life was not built: one that is cut off can give a vote without being heard in gossip.
+  An outcome does not name its keys either, so repeats in all ranges are refused for that period, as after `apply`.
+- The lost nodes are given up before the wait, where `apply` lets one that returns during it void the plan. A fence that can be lifted would need a new case in gossip and in each stream.
+- `--whole` needs a stop: it reverts the ranges that are serving too.
