@@ -94,6 +94,8 @@ func TestRecoveryTakesNoShareOfAnOutdatedOrOvertakenPlan(t *testing.T) {
 		h := s.byHand()
 		s.loseAfter(func() {})
 		outdated, _ := h.claim()
+		require.NoError(t, errorOf(h.step(4, outdated[4])))
+		require.NoError(t, errorOf(h.step(4, &wire.RecoveryStep{Kind: wire.RecoveryStep_PREPARE, Ticket: outdated[4].Ticket})), "its replica goes on")
 		for _, node := range lostPair {
 			s.node(node).start(0)
 		}
@@ -284,5 +286,31 @@ func TestRecoveryIsFollowedByRepairAndByAnother(t *testing.T) {
 		require.True(t, recovery.Done && recovery.Ranges[0].System)
 		require.Error(t, imported(), "its abort may have been lost")
 		require.EqualValues(t, 2, s.countRows("s/"))
+	})
+}
+
+// Node 2 misses its removal, and goes on backing node 4, which soon has no majority.
+func TestRecoveryRemovesAReplicaThatBacksAResignedLeader(t *testing.T) {
+	onHitStage(t, false, func(s stage) {
+		router, key := s.node(4).process.node.KV().Router(), keys.User([]byte("s"))
+		move := func(add, remove wire.StoreID) {
+			require.NoError(t, await(func() error { return moveReplica(s.within(patience), router, s.systemRange(key), add, remove) }))
+		}
+		require.NoError(t, s.db.TransferLease(s.within(patience), []byte("s"), 4))
+		move(2, 6)
+		s.written("s/kept")
+		time.Sleep(time.Second)
+		deaf := []path{{s.node(4).address, s.node(2).address}}
+		heal := s.network.block(deaf)
+		move(6, 2)
+		time.Sleep(100 * time.Millisecond)
+		for _, lost := range lostPair {
+			s.node(lost).crash()
+		}
+		s.network.reset(deaf)
+		heal()
+		time.Sleep(8 * time.Second)
+		s.recoverPair()
+		require.Equal(t, "v", s.valueOf("s/kept"))
 	})
 }

@@ -31,17 +31,20 @@ type Running struct {
 	Indexes []*wire.Index
 
 	activity store.Activity
+	wanted   span.Set
 }
 
-// TakeRunning surveys a store that runs, at a time by its clock.
-func TakeRunning(s share.Store, known *wire.Gossip, now hlc.Timestamp, running Running, activity store.Activity) (*Survey, error) {
-	running.activity = activity
+// TakeRunning surveys a store that runs, at a time by its clock. The wanted keys are those that an earlier plan was to change.
+func TakeRunning(s share.Store, known *wire.Gossip, now hlc.Timestamp, running Running, activity store.Activity, wanted span.Set) (*Survey, error) {
+	running.activity, running.wanted = activity, wanted
 	return take(s, known, now, &running)
 }
 
-// leavesLog reports whether a replica is taken as it has applied, since its log may be changing. No plan can change such a one.
+// leavesLog reports whether a replica is taken as it has applied, since its log may be long and changing. If a plan changes such
+// a one after all, its store finds the rest of that log and refuses. The next survey has it.
 func (running *Running) leavesLog(m command.Machine) bool {
-	return running != nil && running.activity.Led[m.State.Range.Id] && m.State.FrozenFor == 0
+	d := m.State.Range
+	return running != nil && running.activity.Led[d.Id] && m.State.FrozenFor == 0 && !slices.ContainsFunc(running.wanted, d.Span().Overlaps)
 }
 
 func (running *Running) note(r *Replica, state *command.State) {

@@ -10,14 +10,13 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/replica"
-	"github.com/tallowmere/waybill/internal/storage/raftlog"
 )
 
 // A recovery changes some replicas of a running store with the code that is meant for a stopped one (R23).
 
 // Activity says what the replicas are doing, by range.
 type Activity struct {
-	// Led has those that know of a holder, and Serving those that are one.
+	// Led has those that seem to have a holder, and Serving those that are one.
 	Led, Serving map[uint64]bool
 }
 
@@ -44,10 +43,10 @@ func (s *Store) OddKeys() *replica.OddKeys { return &s.env.OddKeys }
 type Withheld struct {
 	store *Store
 	keys  span.Set
-	ended []raftlog.GroupID
+	ended []*replica.Replica
 }
 
-// Withhold fails if a replica of those keys reaches beyond them, knows of a holder or is busy. Only one call may hold keys at a time.
+// Withhold fails if a replica of those keys reaches beyond them, leads or is busy. Only one call may hold keys at a time.
 func (s *Store) Withhold(ctx context.Context, keys span.Set) (*Withheld, error) {
 	if !s.enter() {
 		return nil, errClosed
@@ -61,7 +60,7 @@ func (s *Store) Withhold(ctx context.Context, keys span.Set) (*Withheld, error) 
 		// A replica may split just before it ends.
 		for left := (host{s}).Overlapping(held); len(left) > 0; left = (host{s}).Overlapping(held) {
 			if err := w.withdraw(ctx, left[0], held); err != nil {
-				return nil, errors.Join(err, w.Release())
+				return nil, errors.Join(err, w.Return())
 			}
 		}
 	}
@@ -95,18 +94,24 @@ func (w *Withheld) withdraw(ctx context.Context, r *replica.Replica, within span
 	if !withdrawn {
 		return api.Errorf(api.Code_UNAVAILABLE, "the replica of range %d is in use", r.ID().Range)
 	}
-	w.ended = append(w.ended, r.ID())
+	w.ended = append(w.ended, r)
 	return nil
 }
 
-// Release starts the replicas that the engine has of the keys now, as after a restart. A failure stops the store.
-func (w *Withheld) Release() error {
+// Return has the replicas go on as they were. The caller must have changed nothing.
+func (w *Withheld) Return() error { return w.release(w.resume) }
+
+// Restart starts the replicas that the engine has of the keys now.
+func (w *Withheld) Restart() error { return w.release(w.start) }
+
+// release stops the store if it fails.
+func (w *Withheld) release(run func() error) error {
 	s := w.store
 	if !s.enter() {
 		return errClosed
 	}
 	defer s.leave()
-	err := w.start()
+	err := run()
 	if err != nil {
 		s.fatal(err)
 	}
@@ -114,13 +119,27 @@ func (w *Withheld) Release() error {
 	return err
 }
 
+func (w *Withheld) resume() (err error) {
+	returned := make(chan error, 1)
+	for i := 0; i < len(w.ended) && err == nil; i++ {
+		r := w.ended[i]
+		host{w.store}.Post(r, func() { returned <- r.Return() })
+		select {
+		case err = <-returned:
+		case <-w.store.ctx.Done():
+			err = errClosed
+		}
+	}
+	return err
+}
+
 func (w *Withheld) start() error {
 	s := w.store
-	for _, id := range w.ended {
-		if removed, err := replica.HasTombstone(s.cfg.Engine, id); err != nil {
+	for _, r := range w.ended {
+		if removed, err := replica.HasTombstone(s.cfg.Engine, r.ID()); err != nil {
 			return err
 		} else if removed {
-			s.dropLog(id)
+			s.dropLog(r.ID())
 		}
 	}
 	ids, err := replica.Stored(s.cfg.Engine)

@@ -226,10 +226,15 @@ func (r *run) change(ctx context.Context, mayChange bool) error {
 			id = own.Order.Plan
 		}
 	}
-	_, err = r.step(ctx, &wire.RecoveryStep{Kind: wire.RecoveryStep_PREPARE}, stepTime, func(step *wire.RecoveryStep) {
-		step.Ticket, step.Share = tickets[step.Store], shares[step.Store]
-	})
-	if err == nil && id != 0 {
+	prepare := func(shares map[wire.StoreID][]byte, within time.Duration) error {
+		_, err := r.step(ctx, &wire.RecoveryStep{Kind: wire.RecoveryStep_PREPARE}, within, func(step *wire.RecoveryStep) {
+			step.Ticket, step.Share = tickets[step.Store], shares[step.Store]
+		})
+		return err
+	}
+	if err = prepare(shares, stepTime); err != nil {
+		_ = prepare(nil, surveyTime) // A plan that was wrong may withhold a replica that a sound range needs. The next one frees it too.
+	} else if id != 0 {
 		_, err = r.step(ctx, &wire.RecoveryStep{Kind: wire.RecoveryStep_CARRY_OUT, Plan: id}, stepTime, nil)
 	}
 	return err

@@ -111,7 +111,7 @@ func (s *Survivor) survey() (*rescue.Survey, error) {
 	if own := s.pending.Load(); own != nil {
 		running.Pending = own.Order.Plan
 	}
-	return rescue.TakeRunning(s.Store, s.Members.Since(0), s.Clock.Trusted(), running, activity)
+	return rescue.TakeRunning(s.Store, s.Members.Since(0), s.Clock.Trusted(), running, activity, s.wanted)
 }
 
 // claim makes way for another plan. Once all survivors have done that, and none has begun the last one, none ever will (R23).
@@ -181,16 +181,19 @@ func (s *Survivor) drop() error {
 	if err := share.Remove(s.Store.Disk, s.Store.Paths); err != nil {
 		return err
 	}
-	s.pending.Store(nil)
-	withheld := s.withheld
-	if s.withheld, s.inherited = nil, false; withheld == nil {
+	own, withheld := s.pending.Swap(nil), s.withheld
+	switch s.withheld, s.inherited = nil, false; {
+	case withheld == nil:
 		return nil
+	case own != nil && s.hasBegun(own):
+		return withheld.Restart()
 	}
-	return withheld.Release()
+	return withheld.Return()
 }
 
 // withhold makes sure that the plan was made from what the store has now, and will have until it carries that out.
 func (s *Survivor) withhold(ctx context.Context, own *share.Share) (err error) {
+	defer func() { s.wanted = span.NewSet(slices.Concat(s.wanted, own.Withheld)...) }()
 	if s.withheld, err = s.replicas.Withhold(ctx, own.Withheld); err != nil {
 		return api.Errorf(api.Code_CONFLICT, "%v", err)
 	}

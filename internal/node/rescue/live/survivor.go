@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/jobs/job"
@@ -75,6 +76,8 @@ type Survivor struct {
 	turn     chan struct{}
 	lost     lostStores
 	withheld *store.Withheld
+	// wanted are the keys that shares have been about.
+	wanted span.Set
 	// endedFor are the lost stores for which this run has last ended attempts.
 	endedFor []wire.StoreID
 	// inherited says that the share was on the disk at the start, and that disk may be an old one.
