@@ -82,6 +82,8 @@ So it helps where old rows lie still, and not under writes that are spread evenl
 
 ## What stands in the way
 
+[A later study](cold-memory.md) took up the chain's time and the large store.
+
 - **The chain.** It has 2.5 versions for each row, and each of its sheets has changed, so nothing is copied. No step takes over a fifth. Hashing, decompressing, compressing and the kernel's copies alone come to about 4 of the 13.9 above. The way round is the schedule's merge.
 - **A full backup** still costs 2.3 times the floor. In a profile, half is replication and writing, and a fifth the tables' heads and filters.
 - **The chain takes 2.0 times the full backup's time** at 2.9 GB, where they keep only 6 and 5 of 12 cores busy. What they wait for was not measured. Nothing was run at 20 GB.
