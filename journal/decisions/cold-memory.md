@@ -5,7 +5,7 @@
 [Sheets](sheets.md) left a chain of 170 links at 35 MB a core-second and twice its full backup's time. [The manual](../../docs/reference/performance.md#restores) has today's figures.
 Unless a line says *idle*, the machine was overloaded, and only large differences mean anything. Idle runs restore 16 M rows on 12 cores, from storage that takes 30 ms.
 
-A log of each unit showed the time: of 6.6 s, the first 1.6 went to planning, 16 requests at a time. A profile showed the CPU: a tenth was the spool's two copies through the kernel.
+A log of each unit showed the time: of 8.4 s for 5 M rows, the first 1.6 went to planning, 16 requests at a time. A profile showed the CPU: a tenth was the spool's two copies through the kernel.
 
 **My wrong guess** was that the spool's tenth would simply go. Without it, hashing the blocks took four times as long. The spool had left each block in the cache, and these processors
 do not fetch ahead for SHA-256. Nor do they for the three strides of Go's CRC-32C, which an earlier trial had put down to the speed of memory.
@@ -43,7 +43,7 @@ and idle it took 27 to 28 core-seconds against 16, in a run of only nine units. 
 
 ## The limit
 
-These are core-seconds from one idle profile of each, for 1,362 MB in one copy.
+These are core-seconds from one idle profile of each, with eight merges a node, for 1,362 MB in one copy.
 
 | Work | The chain | Its full backup |
 |---|---|---|
@@ -56,7 +56,7 @@ These are core-seconds from one idle profile of each, for 1,362 MB in one copy.
 | **In all** | **31.6** | **16.6** |
 
 The aims are 22.7 and 11.4. The first four lines are libraries' and the kernel's, and would allow 115 and 235 MB a core-second. So the aims need half of all the rest to go, and that is dozens of small things.
-The largest is that a table is copied five times on its way through the log.
+The largest kind is the copies of a table on its way through the log.
 
 The chain's time is now its CPU: 35 core-seconds on 12 cores, after 1 s of planning and first requests. The full backup keeps five cores busy, and more in flight hardly helps it, so it probably waits for the one disk, at 1.6 GB/s.
 The fixed second counts for less at 20 GB, which was not run.

@@ -116,7 +116,8 @@ func TestMergeSpoolsOnlyWhatTheMemoryCannotTakeAndGivesThatBack(t *testing.T) {
 		s.AddMemory(memory)
 		require.Equal(t, want, sumState(t, OnNode(store, s), plan))
 		require.Equal(t, spooledMiB, disk.Written.Load()>>20)
-		for range State(t.Context(), OnNode(store, s), plan) {
+		for _, err := range State(t.Context(), OnNode(store, s), plan) {
+			require.NoError(t, err)
 			break
 		}
 		require.True(t, s.TakeMemory(memory))
