@@ -69,7 +69,7 @@ func (x Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Write_Kind.Descriptor instead.
 func (Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type ImportStep_Step int32
@@ -197,7 +197,7 @@ func (x ImportStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Step.Descriptor instead.
 func (ImportStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Stage is how far an import has come in one range.
@@ -256,7 +256,7 @@ func (x ImportStep_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_Stage.Descriptor instead.
 func (ImportStep_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26, 1}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27, 1}
 }
 
 // OnExisting is an import's rule for a key that has a live row when it commits. A deletion heeds only PURGE.
@@ -321,7 +321,7 @@ func (x ImportStep_OnExisting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportStep_OnExisting.Descriptor instead.
 func (ImportStep_OnExisting) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26, 2}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27, 2}
 }
 
 type Blank_Cause int32
@@ -373,7 +373,7 @@ func (x Blank_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Blank_Cause.Descriptor instead.
 func (Blank_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type MergeStep_Step int32
@@ -439,7 +439,7 @@ func (x MergeStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeStep_Step.Descriptor instead.
 func (MergeStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Request is one operation for the holder of one range. All keys carry their key-space tag.
@@ -474,6 +474,8 @@ type Request struct {
 	// If not zero, a store that has not answered the sender. A follower of that one holds the request while it finds out
 	// whether to replace it. A node before protocol 7 ignores this.
 	Silent uint32 `protobuf:"varint,59,opt,name=silent,proto3" json:"silent,omitempty"`
+	// The sender traces the request, so the response should have times. A node before protocol 7 ignores this.
+	Timed bool `protobuf:"varint,130,opt,name=timed,proto3" json:"timed,omitempty"`
 	// Open to clients, on users' keys.
 	Get     *Get     `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan    *Scan    `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -616,6 +618,13 @@ func (x *Request) GetSilent() uint32 {
 		return x.Silent
 	}
 	return 0
+}
+
+func (x *Request) GetTimed() bool {
+	if x != nil {
+		return x.Timed
+	}
+	return false
 }
 
 func (x *Request) GetGet() *Get {
@@ -933,7 +942,9 @@ type Response struct {
 	// Observe: the range was promoted, and the cluster's own times begin here.
 	OwnFrom uint64 `protobuf:"fixed64,96,opt,name=own_from,json=ownFrom,proto3" json:"own_from,omitempty"`
 	// A follower has served the read or, with redirect, has found that only the holder can.
-	Hedged        bool `protobuf:"varint,97,opt,name=hedged,proto3" json:"hedged,omitempty"`
+	Hedged bool `protobuf:"varint,97,opt,name=hedged,proto3" json:"hedged,omitempty"`
+	// Only for a request that is timed.
+	Times         *Times `protobuf:"bytes,130,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1308,95 @@ func (x *Response) GetHedged() bool {
 	return false
 }
 
+func (x *Response) GetTimes() *Times {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+// Times divides a request's stay at the node that served it, in microseconds.
+type Times struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Until the node began on it.
+	QueueUs uint32 `protobuf:"varint,1,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
+	// Behind other transactions.
+	LocksUs uint32 `protobuf:"varint,2,opt,name=locks_us,json=locksUs,proto3" json:"locks_us,omitempty"`
+	// A commit's sync of this node's log.
+	DiskUs uint32 `protobuf:"varint,3,opt,name=disk_us,json=diskUs,proto3" json:"disk_us,omitempty"`
+	// The rest of a commit's stay, which is mostly the wait for other replicas and ranges.
+	ReplicationUs uint32 `protobuf:"varint,4,opt,name=replication_us,json=replicationUs,proto3" json:"replication_us,omitempty"`
+	// The rest of any other request's stay, which is mostly reading from memory or disk.
+	ReadUs        uint32 `protobuf:"varint,5,opt,name=read_us,json=readUs,proto3" json:"read_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Times) Reset() {
+	*x = Times{}
+	mi := &file_api_wire_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Times) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Times) ProtoMessage() {}
+
+func (x *Times) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Times.ProtoReflect.Descriptor instead.
+func (*Times) Descriptor() ([]byte, []int) {
+	return file_api_wire_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Times) GetQueueUs() uint32 {
+	if x != nil {
+		return x.QueueUs
+	}
+	return 0
+}
+
+func (x *Times) GetLocksUs() uint32 {
+	if x != nil {
+		return x.LocksUs
+	}
+	return 0
+}
+
+func (x *Times) GetDiskUs() uint32 {
+	if x != nil {
+		return x.DiskUs
+	}
+	return 0
+}
+
+func (x *Times) GetReplicationUs() uint32 {
+	if x != nil {
+		return x.ReplicationUs
+	}
+	return 0
+}
+
+func (x *Times) GetReadUs() uint32 {
+	if x != nil {
+		return x.ReadUs
+	}
+	return 0
+}
+
 // Row is one version of a key.
 type Row struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1315,7 +1415,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_wire_request_proto_msgTypes[3]
+	mi := &file_api_wire_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1427,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[3]
+	mi := &file_api_wire_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1440,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1418,7 +1518,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_api_wire_request_proto_msgTypes[4]
+	mi := &file_api_wire_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1530,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[4]
+	mi := &file_api_wire_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1543,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Get) GetTimestamp() uint64 {
@@ -1543,7 +1643,7 @@ type Beside struct {
 
 func (x *Beside) Reset() {
 	*x = Beside{}
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1655,7 @@ func (x *Beside) String() string {
 func (*Beside) ProtoMessage() {}
 
 func (x *Beside) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[5]
+	mi := &file_api_wire_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1668,7 @@ func (x *Beside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beside.ProtoReflect.Descriptor instead.
 func (*Beside) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Beside) GetKeys() []uint32 {
@@ -1604,7 +1704,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1716,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[6]
+	mi := &file_api_wire_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1729,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{6}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Claim) GetSince() uint64 {
@@ -1697,7 +1797,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1809,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[7]
+	mi := &file_api_wire_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1822,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{7}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scan) GetTimestamp() uint64 {
@@ -1818,7 +1918,7 @@ type Observe struct {
 
 func (x *Observe) Reset() {
 	*x = Observe{}
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1930,7 @@ func (x *Observe) String() string {
 func (*Observe) ProtoMessage() {}
 
 func (x *Observe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[8]
+	mi := &file_api_wire_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1943,7 @@ func (x *Observe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observe.ProtoReflect.Descriptor instead.
 func (*Observe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{8}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
 }
 
 // Refresh fails with CONFLICT if the span, or the one key if end is empty, changed in (from, to].
@@ -1860,7 +1960,7 @@ type Refresh struct {
 
 func (x *Refresh) Reset() {
 	*x = Refresh{}
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1972,7 @@ func (x *Refresh) String() string {
 func (*Refresh) ProtoMessage() {}
 
 func (x *Refresh) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[9]
+	mi := &file_api_wire_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1985,7 @@ func (x *Refresh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refresh.ProtoReflect.Descriptor instead.
 func (*Refresh) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{9}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refresh) GetFrom() uint64 {
@@ -1922,7 +2022,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2034,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[10]
+	mi := &file_api_wire_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2047,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{10}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unlock) GetLockOwner() uint64 {
@@ -1984,7 +2084,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2096,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[11]
+	mi := &file_api_wire_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2109,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{11}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *History) GetTimestamp() uint64 {
@@ -2040,7 +2140,7 @@ type TxnID struct {
 
 func (x *TxnID) Reset() {
 	*x = TxnID{}
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2152,7 @@ func (x *TxnID) String() string {
 func (*TxnID) ProtoMessage() {}
 
 func (x *TxnID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[12]
+	mi := &file_api_wire_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2165,7 @@ func (x *TxnID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnID.ProtoReflect.Descriptor instead.
 func (*TxnID) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{12}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TxnID) GetAnchor() []byte {
@@ -2117,7 +2217,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2229,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[13]
+	mi := &file_api_wire_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2242,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{13}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Txn) GetReadTimestamp() uint64 {
@@ -2240,7 +2340,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2352,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[14]
+	mi := &file_api_wire_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2365,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{14}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -2324,7 +2424,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2436,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[15]
+	mi := &file_api_wire_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2449,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{15}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Source) GetTimestamp() uint64 {
@@ -2388,7 +2488,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2500,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[16]
+	mi := &file_api_wire_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2513,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{16}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Write) GetKey() []byte {
@@ -2469,7 +2569,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2581,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[17]
+	mi := &file_api_wire_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2594,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{17}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Attempt) GetNonce() uint64 {
@@ -2567,7 +2667,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2679,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[18]
+	mi := &file_api_wire_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2692,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{18}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Commit) GetId() *TxnID {
@@ -2731,7 +2831,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2843,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[19]
+	mi := &file_api_wire_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2856,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{19}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Prepare) GetId() *TxnID {
@@ -2829,7 +2929,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2941,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[20]
+	mi := &file_api_wire_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2954,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{20}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolve) GetAttempt() uint64 {
@@ -2890,7 +2990,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3002,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[21]
+	mi := &file_api_wire_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3015,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{21}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Finish) GetId() *TxnID {
@@ -2961,7 +3061,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3073,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[22]
+	mi := &file_api_wire_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3086,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{22}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Settle) GetId() *TxnID {
@@ -3071,7 +3171,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3183,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[23]
+	mi := &file_api_wire_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3196,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{23}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outline) GetRows() []*Row {
@@ -3150,7 +3250,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3262,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[24]
+	mi := &file_api_wire_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3275,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{24}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Export) GetStart() uint64 {
@@ -3298,7 +3398,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3410,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[25]
+	mi := &file_api_wire_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3423,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{25}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Witness) GetEnd() uint64 {
@@ -3439,7 +3539,7 @@ type ImportStep struct {
 
 func (x *ImportStep) Reset() {
 	*x = ImportStep{}
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3551,7 @@ func (x *ImportStep) String() string {
 func (*ImportStep) ProtoMessage() {}
 
 func (x *ImportStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[26]
+	mi := &file_api_wire_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3564,7 @@ func (x *ImportStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportStep.ProtoReflect.Descriptor instead.
 func (*ImportStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{26}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ImportStep) GetImport() uint64 {
@@ -3659,7 +3759,7 @@ type StopWrites struct {
 
 func (x *StopWrites) Reset() {
 	*x = StopWrites{}
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3771,7 @@ func (x *StopWrites) String() string {
 func (*StopWrites) ProtoMessage() {}
 
 func (x *StopWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[27]
+	mi := &file_api_wire_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3784,7 @@ func (x *StopWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopWrites.ProtoReflect.Descriptor instead.
 func (*StopWrites) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{27}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StopWrites) GetSince() uint64 {
@@ -3706,7 +3806,7 @@ type Blank struct {
 
 func (x *Blank) Reset() {
 	*x = Blank{}
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +3818,7 @@ func (x *Blank) String() string {
 func (*Blank) ProtoMessage() {}
 
 func (x *Blank) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[28]
+	mi := &file_api_wire_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3831,7 @@ func (x *Blank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blank.ProtoReflect.Descriptor instead.
 func (*Blank) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{28}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Blank) GetAfter() uint64 {
@@ -3767,7 +3867,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3879,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[29]
+	mi := &file_api_wire_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3892,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{29}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Offer) GetStore() uint32 {
@@ -3832,7 +3932,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +3944,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[30]
+	mi := &file_api_wire_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +3957,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{30}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Split) GetRange() uint64 {
@@ -3894,7 +3994,7 @@ type TransferLease struct {
 
 func (x *TransferLease) Reset() {
 	*x = TransferLease{}
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4006,7 @@ func (x *TransferLease) String() string {
 func (*TransferLease) ProtoMessage() {}
 
 func (x *TransferLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[31]
+	mi := &file_api_wire_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4019,7 @@ func (x *TransferLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLease.ProtoReflect.Descriptor instead.
 func (*TransferLease) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{31}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransferLease) GetStore() uint32 {
@@ -3949,7 +4049,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4061,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[32]
+	mi := &file_api_wire_request_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4074,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{32}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeReplicas) GetAdd() uint32 {
@@ -4007,7 +4107,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4119,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[33]
+	mi := &file_api_wire_request_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4132,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{33}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{34}
 }
 
 // MergeStep joins a range with the one on its right, which must have its voters on the same stores and
@@ -4053,7 +4153,7 @@ type MergeStep struct {
 
 func (x *MergeStep) Reset() {
 	*x = MergeStep{}
-	mi := &file_api_wire_request_proto_msgTypes[34]
+	mi := &file_api_wire_request_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4165,7 @@ func (x *MergeStep) String() string {
 func (*MergeStep) ProtoMessage() {}
 
 func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[34]
+	mi := &file_api_wire_request_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4178,7 @@ func (x *MergeStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
 func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{34}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MergeStep) GetStep() MergeStep_Step {
@@ -4131,7 +4231,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_api_wire_request_proto_msgTypes[35]
+	mi := &file_api_wire_request_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4243,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[35]
+	mi := &file_api_wire_request_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4256,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{35}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Collect) GetOldest() uint64 {
@@ -4196,7 +4296,7 @@ type OwnIDs struct {
 
 func (x *OwnIDs) Reset() {
 	*x = OwnIDs{}
-	mi := &file_api_wire_request_proto_msgTypes[36]
+	mi := &file_api_wire_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4308,7 @@ func (x *OwnIDs) String() string {
 func (*OwnIDs) ProtoMessage() {}
 
 func (x *OwnIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[36]
+	mi := &file_api_wire_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4321,7 @@ func (x *OwnIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnIDs.ProtoReflect.Descriptor instead.
 func (*OwnIDs) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{36}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OwnIDs) GetUnknownUntil() uint64 {
@@ -4258,7 +4358,7 @@ type Forfeit struct {
 
 func (x *Forfeit) Reset() {
 	*x = Forfeit{}
-	mi := &file_api_wire_request_proto_msgTypes[37]
+	mi := &file_api_wire_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4370,7 @@ func (x *Forfeit) String() string {
 func (*Forfeit) ProtoMessage() {}
 
 func (x *Forfeit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_request_proto_msgTypes[37]
+	mi := &file_api_wire_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4383,7 @@ func (x *Forfeit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
 func (*Forfeit) Descriptor() ([]byte, []int) {
-	return file_api_wire_request_proto_rawDescGZIP(), []int{37}
+	return file_api_wire_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Forfeit) GetAfter() uint64 {
@@ -4311,7 +4411,7 @@ var File_api_wire_request_proto protoreflect.FileDescriptor
 
 const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"\xd4\v\n" +
+	"\x16api/wire/request.proto\x12\fwaybill.wire\x1a\x0fapi/error.proto\x1a\x13api/wire/feed.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"\xeb\v\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -4326,7 +4426,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x03run\x18/ \x01(\x06R\x03run\x12\x19\n" +
 	"\bany_time\x180 \x01(\bR\aanyTime\x12\x14\n" +
 	"\x05hedge\x181 \x01(\bR\x05hedge\x12\x16\n" +
-	"\x06silent\x18; \x01(\rR\x06silent\x12#\n" +
+	"\x06silent\x18; \x01(\rR\x06silent\x12\x15\n" +
+	"\x05timed\x18\x82\x01 \x01(\bR\x05timed\x12#\n" +
 	"\x03get\x18\x04 \x01(\v2\x11.waybill.wire.GetR\x03get\x12&\n" +
 	"\x04scan\x18\x05 \x01(\v2\x12.waybill.wire.ScanR\x04scan\x12,\n" +
 	"\x06commit\x18\x06 \x01(\v2\x14.waybill.wire.CommitR\x06commit\x12,\n" +
@@ -4357,7 +4458,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"index_step\x18K \x01(\v2\x17.waybill.wire.IndexStepR\tindexStep\"\"\n" +
 	"\x06Lookup\x12\x18\n" +
-	"\areverse\x18\x01 \x01(\bR\areverse\"\xa1\v\n" +
+	"\areverse\x18\x01 \x01(\bR\areverse\"\xcd\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12\x1a\n" +
@@ -4411,7 +4512,14 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\rlacks_entries\x18K \x03(\v2\x13.waybill.wire.IndexR\flacksEntries\x12\x18\n" +
 	"\astandby\x18_ \x01(\bR\astandby\x12\x19\n" +
 	"\bown_from\x18` \x01(\x06R\aownFrom\x12\x16\n" +
-	"\x06hedged\x18a \x01(\bR\x06hedged\"\x95\x01\n" +
+	"\x06hedged\x18a \x01(\bR\x06hedged\x12*\n" +
+	"\x05times\x18\x82\x01 \x01(\v2\x13.waybill.wire.TimesR\x05times\"\x96\x01\n" +
+	"\x05Times\x12\x19\n" +
+	"\bqueue_us\x18\x01 \x01(\rR\aqueueUs\x12\x19\n" +
+	"\blocks_us\x18\x02 \x01(\rR\alocksUs\x12\x17\n" +
+	"\adisk_us\x18\x03 \x01(\rR\x06diskUs\x12%\n" +
+	"\x0ereplication_us\x18\x04 \x01(\rR\rreplicationUs\x12\x17\n" +
+	"\aread_us\x18\x05 \x01(\rR\x06readUs\"\x95\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
@@ -4745,7 +4853,7 @@ func file_api_wire_request_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_request_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_wire_request_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_wire_request_proto_goTypes = []any{
 	(Write_Kind)(0),            // 0: waybill.wire.Write.Kind
 	(ImportStep_Step)(0),       // 1: waybill.wire.ImportStep.Step
@@ -4756,119 +4864,121 @@ var file_api_wire_request_proto_goTypes = []any{
 	(*Request)(nil),            // 6: waybill.wire.Request
 	(*Lookup)(nil),             // 7: waybill.wire.Lookup
 	(*Response)(nil),           // 8: waybill.wire.Response
-	(*Row)(nil),                // 9: waybill.wire.Row
-	(*Get)(nil),                // 10: waybill.wire.Get
-	(*Beside)(nil),             // 11: waybill.wire.Beside
-	(*Claim)(nil),              // 12: waybill.wire.Claim
-	(*Scan)(nil),               // 13: waybill.wire.Scan
-	(*Observe)(nil),            // 14: waybill.wire.Observe
-	(*Refresh)(nil),            // 15: waybill.wire.Refresh
-	(*Unlock)(nil),             // 16: waybill.wire.Unlock
-	(*History)(nil),            // 17: waybill.wire.History
-	(*TxnID)(nil),              // 18: waybill.wire.TxnID
-	(*Txn)(nil),                // 19: waybill.wire.Txn
-	(*Condition)(nil),          // 20: waybill.wire.Condition
-	(*Source)(nil),             // 21: waybill.wire.Source
-	(*Write)(nil),              // 22: waybill.wire.Write
-	(*Attempt)(nil),            // 23: waybill.wire.Attempt
-	(*Commit)(nil),             // 24: waybill.wire.Commit
-	(*Prepare)(nil),            // 25: waybill.wire.Prepare
-	(*Resolve)(nil),            // 26: waybill.wire.Resolve
-	(*Finish)(nil),             // 27: waybill.wire.Finish
-	(*Settle)(nil),             // 28: waybill.wire.Settle
-	(*Outline)(nil),            // 29: waybill.wire.Outline
-	(*Export)(nil),             // 30: waybill.wire.Export
-	(*Witness)(nil),            // 31: waybill.wire.Witness
-	(*ImportStep)(nil),         // 32: waybill.wire.ImportStep
-	(*StopWrites)(nil),         // 33: waybill.wire.StopWrites
-	(*Blank)(nil),              // 34: waybill.wire.Blank
-	(*Offer)(nil),              // 35: waybill.wire.Offer
-	(*Split)(nil),              // 36: waybill.wire.Split
-	(*TransferLease)(nil),      // 37: waybill.wire.TransferLease
-	(*ChangeReplicas)(nil),     // 38: waybill.wire.ChangeReplicas
-	(*Describe)(nil),           // 39: waybill.wire.Describe
-	(*MergeStep)(nil),          // 40: waybill.wire.MergeStep
-	(*Collect)(nil),            // 41: waybill.wire.Collect
-	(*OwnIDs)(nil),             // 42: waybill.wire.OwnIDs
-	(*Forfeit)(nil),            // 43: waybill.wire.Forfeit
-	(*IndexStep)(nil),          // 44: waybill.wire.IndexStep
-	(*api.Error)(nil),          // 45: waybill.v1.Error
-	(*Route)(nil),              // 46: waybill.wire.Route
-	(*Reached)(nil),            // 47: waybill.wire.Reached
-	(*Span)(nil),               // 48: waybill.wire.Span
-	(*Index)(nil),              // 49: waybill.wire.Index
-	(*Descriptor)(nil),         // 50: waybill.wire.Descriptor
+	(*Times)(nil),              // 9: waybill.wire.Times
+	(*Row)(nil),                // 10: waybill.wire.Row
+	(*Get)(nil),                // 11: waybill.wire.Get
+	(*Beside)(nil),             // 12: waybill.wire.Beside
+	(*Claim)(nil),              // 13: waybill.wire.Claim
+	(*Scan)(nil),               // 14: waybill.wire.Scan
+	(*Observe)(nil),            // 15: waybill.wire.Observe
+	(*Refresh)(nil),            // 16: waybill.wire.Refresh
+	(*Unlock)(nil),             // 17: waybill.wire.Unlock
+	(*History)(nil),            // 18: waybill.wire.History
+	(*TxnID)(nil),              // 19: waybill.wire.TxnID
+	(*Txn)(nil),                // 20: waybill.wire.Txn
+	(*Condition)(nil),          // 21: waybill.wire.Condition
+	(*Source)(nil),             // 22: waybill.wire.Source
+	(*Write)(nil),              // 23: waybill.wire.Write
+	(*Attempt)(nil),            // 24: waybill.wire.Attempt
+	(*Commit)(nil),             // 25: waybill.wire.Commit
+	(*Prepare)(nil),            // 26: waybill.wire.Prepare
+	(*Resolve)(nil),            // 27: waybill.wire.Resolve
+	(*Finish)(nil),             // 28: waybill.wire.Finish
+	(*Settle)(nil),             // 29: waybill.wire.Settle
+	(*Outline)(nil),            // 30: waybill.wire.Outline
+	(*Export)(nil),             // 31: waybill.wire.Export
+	(*Witness)(nil),            // 32: waybill.wire.Witness
+	(*ImportStep)(nil),         // 33: waybill.wire.ImportStep
+	(*StopWrites)(nil),         // 34: waybill.wire.StopWrites
+	(*Blank)(nil),              // 35: waybill.wire.Blank
+	(*Offer)(nil),              // 36: waybill.wire.Offer
+	(*Split)(nil),              // 37: waybill.wire.Split
+	(*TransferLease)(nil),      // 38: waybill.wire.TransferLease
+	(*ChangeReplicas)(nil),     // 39: waybill.wire.ChangeReplicas
+	(*Describe)(nil),           // 40: waybill.wire.Describe
+	(*MergeStep)(nil),          // 41: waybill.wire.MergeStep
+	(*Collect)(nil),            // 42: waybill.wire.Collect
+	(*OwnIDs)(nil),             // 43: waybill.wire.OwnIDs
+	(*Forfeit)(nil),            // 44: waybill.wire.Forfeit
+	(*IndexStep)(nil),          // 45: waybill.wire.IndexStep
+	(*api.Error)(nil),          // 46: waybill.v1.Error
+	(*Route)(nil),              // 47: waybill.wire.Route
+	(*Reached)(nil),            // 48: waybill.wire.Reached
+	(*Span)(nil),               // 49: waybill.wire.Span
+	(*Index)(nil),              // 50: waybill.wire.Index
+	(*Descriptor)(nil),         // 51: waybill.wire.Descriptor
 }
 var file_api_wire_request_proto_depIdxs = []int32{
-	10, // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
-	13, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
-	24, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
-	28, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
-	14, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
-	15, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
-	16, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
-	17, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
+	11, // 0: waybill.wire.Request.get:type_name -> waybill.wire.Get
+	14, // 1: waybill.wire.Request.scan:type_name -> waybill.wire.Scan
+	25, // 2: waybill.wire.Request.commit:type_name -> waybill.wire.Commit
+	29, // 3: waybill.wire.Request.settle:type_name -> waybill.wire.Settle
+	15, // 4: waybill.wire.Request.observe:type_name -> waybill.wire.Observe
+	16, // 5: waybill.wire.Request.refresh:type_name -> waybill.wire.Refresh
+	17, // 6: waybill.wire.Request.unlock:type_name -> waybill.wire.Unlock
+	18, // 7: waybill.wire.Request.history:type_name -> waybill.wire.History
 	7,  // 8: waybill.wire.Request.lookup:type_name -> waybill.wire.Lookup
-	25, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
-	26, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
-	27, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
-	30, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
-	32, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
-	36, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
-	37, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
-	38, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
-	39, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
-	40, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
-	41, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
-	42, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
-	31, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
-	33, // 22: waybill.wire.Request.stop_writes:type_name -> waybill.wire.StopWrites
-	44, // 23: waybill.wire.Request.index_step:type_name -> waybill.wire.IndexStep
-	45, // 24: waybill.wire.Response.error:type_name -> waybill.v1.Error
-	46, // 25: waybill.wire.Response.routes:type_name -> waybill.wire.Route
-	9,  // 26: waybill.wire.Response.rows:type_name -> waybill.wire.Row
-	47, // 27: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
+	26, // 9: waybill.wire.Request.prepare:type_name -> waybill.wire.Prepare
+	27, // 10: waybill.wire.Request.resolve:type_name -> waybill.wire.Resolve
+	28, // 11: waybill.wire.Request.finish:type_name -> waybill.wire.Finish
+	31, // 12: waybill.wire.Request.export:type_name -> waybill.wire.Export
+	33, // 13: waybill.wire.Request.import_step:type_name -> waybill.wire.ImportStep
+	37, // 14: waybill.wire.Request.split:type_name -> waybill.wire.Split
+	38, // 15: waybill.wire.Request.transfer_lease:type_name -> waybill.wire.TransferLease
+	39, // 16: waybill.wire.Request.change_replicas:type_name -> waybill.wire.ChangeReplicas
+	40, // 17: waybill.wire.Request.describe:type_name -> waybill.wire.Describe
+	41, // 18: waybill.wire.Request.merge_step:type_name -> waybill.wire.MergeStep
+	42, // 19: waybill.wire.Request.collect:type_name -> waybill.wire.Collect
+	43, // 20: waybill.wire.Request.own_ids:type_name -> waybill.wire.OwnIDs
+	32, // 21: waybill.wire.Request.witness:type_name -> waybill.wire.Witness
+	34, // 22: waybill.wire.Request.stop_writes:type_name -> waybill.wire.StopWrites
+	45, // 23: waybill.wire.Request.index_step:type_name -> waybill.wire.IndexStep
+	46, // 24: waybill.wire.Response.error:type_name -> waybill.v1.Error
+	47, // 25: waybill.wire.Response.routes:type_name -> waybill.wire.Route
+	10, // 26: waybill.wire.Response.rows:type_name -> waybill.wire.Row
+	48, // 27: waybill.wire.Response.reached:type_name -> waybill.wire.Reached
 	2,  // 28: waybill.wire.Response.stage:type_name -> waybill.wire.ImportStep.Stage
-	48, // 29: waybill.wire.Response.covered:type_name -> waybill.wire.Span
-	21, // 30: waybill.wire.Response.source:type_name -> waybill.wire.Source
-	49, // 31: waybill.wire.Response.lacks_entries:type_name -> waybill.wire.Index
-	12, // 32: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
-	11, // 33: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
-	12, // 34: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	12, // 35: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	48, // 36: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	20, // 37: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	22, // 38: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	12, // 39: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	21, // 40: waybill.wire.Condition.source:type_name -> waybill.wire.Source
-	0,  // 41: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	18, // 42: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	19, // 43: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	23, // 44: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	9,  // 45: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	18, // 46: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	23, // 47: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	19, // 48: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	18, // 49: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	23, // 50: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	18, // 51: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	23, // 52: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	9,  // 53: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
-	1,  // 54: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 55: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	35, // 56: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	48, // 57: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
-	48, // 58: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
-	34, // 59: waybill.wire.ImportStep.blanks:type_name -> waybill.wire.Blank
-	4,  // 60: waybill.wire.Blank.cause:type_name -> waybill.wire.Blank.Cause
-	5,  // 61: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	50, // 62: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	43, // 63: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	49, // 29: waybill.wire.Response.covered:type_name -> waybill.wire.Span
+	22, // 30: waybill.wire.Response.source:type_name -> waybill.wire.Source
+	50, // 31: waybill.wire.Response.lacks_entries:type_name -> waybill.wire.Index
+	9,  // 32: waybill.wire.Response.times:type_name -> waybill.wire.Times
+	13, // 33: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
+	12, // 34: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
+	13, // 35: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
+	13, // 36: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	49, // 37: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	21, // 38: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	23, // 39: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	13, // 40: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	22, // 41: waybill.wire.Condition.source:type_name -> waybill.wire.Source
+	0,  // 42: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	19, // 43: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	20, // 44: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	24, // 45: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	10, // 46: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	19, // 47: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	24, // 48: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	20, // 49: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	19, // 50: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	24, // 51: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	19, // 52: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	24, // 53: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	10, // 54: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
+	1,  // 55: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 56: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	36, // 57: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	49, // 58: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
+	49, // 59: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
+	35, // 60: waybill.wire.ImportStep.blanks:type_name -> waybill.wire.Blank
+	4,  // 61: waybill.wire.Blank.cause:type_name -> waybill.wire.Blank.Cause
+	5,  // 62: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	51, // 63: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	44, // 64: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }
@@ -4885,7 +4995,7 @@ func file_api_wire_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_request_proto_rawDesc), len(file_api_wire_request_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
