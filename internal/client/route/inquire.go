@@ -55,6 +55,8 @@ type inquiries struct {
 	// earned is good until lapses.
 	earned int
 	lapses time.Duration
+	// bypassAgain is the earliest time for the next try to reach the node through another.
+	bypassAgain time.Duration
 }
 
 func (r *Router) noteDisowned(store wire.StoreID) {
@@ -94,6 +96,9 @@ func (s *session) inquire(overdue []*waiter, now time.Duration) {
 					limit.falseAlarms.Reserve()
 				}
 				s.conclude(route, to.store, moved)
+				if !moved && to.store == s.link.store {
+					s.tryBypass(ctx, route)
+				}
 			})
 		}
 	}
@@ -145,19 +150,25 @@ func (s *session) conclude(route *wire.Route, store wire.StoreID, left bool) {
 
 // askAfter is leaseLeft once the range's other replicas have been asked.
 func (r *Router) askAfter(ctx context.Context, route *wire.Route, store wire.StoreID) bool {
-	start := route.Range.Start
-	if r.nodeList != nil && r.nodeList.limited && !keys.Users.Contains(start) {
+	if r.nodeList != nil && r.nodeList.limited && !keys.Users.Contains(route.Range.Start) {
 		return r.leaseLeft(route, store) // It may ask only about its own IDs there.
 	}
 	probeInquired.Hit()
 	ctx, cancel := context.WithTimeout(ctx, inquiryTime)
 	defer cancel()
-	c := call{router: r, req: &wire.Request{Key: start, End: span.Next(start), Observe: &wire.Observe{}, Urgent: true}, result: &result{}}
-	c.route, c.asked, c.forwarded = route, []wire.StoreID{store}, true
+	c := r.newInquiry(route, store)
 	for h, ok := c.nextHop(); ok && r.ended(ctx) == nil && !r.leaseLeft(route, store); h, ok = c.nextHop() {
 		if _, over := c.heed(h, c.take(ctx, h)); over {
 			break
 		}
 	}
 	return r.leaseLeft(route, store)
+}
+
+// newInquiry returns a call that a range's holder answers at once, and that takes a store for asked.
+func (r *Router) newInquiry(route *wire.Route, asked wire.StoreID) *call {
+	start := route.Range.Start
+	c := &call{router: r, req: &wire.Request{Key: start, End: span.Next(start), Observe: &wire.Observe{}, Urgent: true}, result: &result{}}
+	c.route, c.asked, c.forwarded = route, []wire.StoreID{asked}, true
+	return c
 }
