@@ -192,8 +192,11 @@ func (r *Replica) checkCandidate(now time.Duration) (due time.Duration) {
 		return Never
 	}
 	if now >= o.check {
-		o.check = now + pollTime
-		r.suspect(o.candidate, lease.LastResort)
+		// A poll would end a handoff that is only slow, so there a request must be waiting.
+		handoff := r.election.successor != 0 || r.election.orderedTerm == r.group.Status().Term
+		if o.check = now + pollTime; !handoff || r.Urgent() {
+			r.suspect(o.candidate, lease.LastResort)
+		}
 	}
 	return o.check
 }
