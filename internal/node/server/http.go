@@ -24,6 +24,7 @@ const maxScrapes = 16
 // apiRules has the paths of the JSON API.
 var apiRules = map[string]rule{
 	"/v1/get": reading, "/v1/scan": reading, "/v1/lookup": reading, "/v1/changes": reading, "/v1/count": reading, "/v1/now": reading, "/v1/": writing,
+	"/v1/fingerprint": reading, "/v1/history": reading, "/v1/wait": reading,
 }
 
 // httpRoutes lists everything that the HTTP listener serves. Nothing is mounted anywhere else.

@@ -13,7 +13,7 @@ import (
 
 // readers are the commands that change nothing. Any other is taken to change something.
 var readers = []string{
-	"get", "scan", "count", "history", "changes", "fingerprint", "now", "version", "txn status",
+	"get", "scan", "count", "history", "wait", "changes", "fingerprint", "now", "version", "txn status",
 	"status", "node list", "range list", "settings get", "replicas list", "job list", "job show", "job wait", "recover survey", "standby status", "cert revoked",
 	"events", "top", "caller list", "debug bundle", "backup events",
 	"backup list", "backup windows", "backup verify", "backup schedule list", "backup imports", "purge schedule list", "index list", "index check",
