@@ -53,9 +53,9 @@ Blocks under 64 KiB and purges still go through the buffer.
 In the runs above, merges' busiest second fell from 2.8 or 2.9 cores to between 1.6 and 2.0, with no pacing added. In the two runs before with little wait for the host, 3 and 6 seconds, apart from the faults and the three after each, had a reads' p99 of 12 ms or more. Now at most one has.
 The nodes still swing between 5 and 10 cores. The peaks are the faults and the purge, whose deletions are clients' transactions.
 
-"Give merges a quarter of a core while they keep up" has a merge beside writes sleep three times as long as it works, and less as it falls behind. It is reverted, since **it was never run at machine size**, and by estimate the runs that linger cost reads 0.5% of the CPU.
+"Give merges a quarter of a core while they keep up" has a merge beside writes sleep three times as long as it works, and less as it falls behind. It was reverted, since it had not been run at machine size, and by estimate the runs that linger cost reads 0.5% of the CPU.
 At a fifth of the size, merges' busiest 200 ms took 0.57 and 0.72 cores with it, and 0.78 without. We had taken a merge to use a whole core. But its breaks of 50 µs often last a millisecond, so at machine size it takes about 0.4.
-The trial to make is at 320,000 requests/s, where the cores are nearly full.
+[Later trials](features-cost.md#an-even-pace-and-a-higher-rate) at 300,000 and 320,000 requests/s showed no gain.
 
 ## What else the engine costs, and what did not pay
 

@@ -57,7 +57,7 @@ One cluster ran `calm` and `kill+pause`, and a new one each other phase. Busy lo
 | Busy loops | Trunk | 5.0/6.7/11; 5.0/6.8/13; 5.0/6.8/29 | 12.0/17/21; 12.1/17/20; 12.0/15/19 | 499; 487; 474 |
 | | `7f87533c` | 5.2/7.4/18; 4.9/6.6/10; 4.9/6.5/13 | 12.7/16/20; 10.8/15/24; 10.9/14/16 | 464; 400; 392 |
 
-When calm, nodes take 25% more CPU. Permits alone [had cost 5%](../decisions/permits.md) on six nodes. The rest is not traced.
+When calm, nodes take 25% more CPU. Permits alone [had cost 5%](../decisions/permits.md) on six nodes. The rest was [bug 2740](../bugs/2740-resolutions-taken-for-silence.md).
 
 ## Indexes
 
