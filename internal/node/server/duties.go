@@ -25,7 +25,7 @@ const (
 // operatorServices are the public ones that neither read nor write users' keys.
 var operatorServices = []string{
 	api.Setup_ServiceDesc.ServiceName, api.Admin_ServiceDesc.ServiceName, api.Jobs_ServiceDesc.ServiceName,
-	api.Certificates_ServiceDesc.ServiceName, api.Diagnostics_ServiceDesc.ServiceName,
+	api.Certificates_ServiceDesc.ServiceName, api.Diagnostics_ServiceDesc.ServiceName, api.Recoveries_ServiceDesc.ServiceName,
 }
 
 // facts returns those that are at hand for every request.
