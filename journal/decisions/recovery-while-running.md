@@ -43,13 +43,15 @@ Three earlier runs were on a busier machine, two of them at 640 calls a second. 
 
 A plan for 60,000 ranges on 120 nodes, from made-up surveys of 74 MB, took 19 s of CPU. An index of the replicas by range made that 8 s. One command makes three such plans. No cluster of that size has been tried.
 
-## Two wrong guesses
+## Wrong guesses
 
 Repeats were taken for an operator's slip. But a Go client ends its connections when it hears that nodes were given up (R22), so the command often repeats itself after some seconds.
 The repeat ended attempts again, which put ten more seconds of commits in doubt. A survivor now ends them once for each list of lost stores. The repeat still waits out the lease again, so the command returns later than the ranges do.
 
-A replica that knew of a holder was taken to be in use, and its store refused the plan. But one that has missed its removal backs its last leader for as long as that store lives. Four of 600 seeds of
+A replica that knew of a holder was taken to be in use, and its store refused the plan. But one that has missed its removal backs its last leader for as long as that store lives. At least four of 700 seeds of
 `TestRecoveryAmidSplitsMergesAndMoves` then never recovered. Now only a leader refuses. A follower may thus be withheld by mistake, so it returns as the same object, with the promises that it had made.
+
+The slips' test found one more. If the tables are hit and all survivors restart, no node has a run, and the call was refused like a client's. It now counts as an operator's.
 
 ## Limits
 

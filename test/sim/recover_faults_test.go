@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -311,6 +312,37 @@ func TestRecoveryRemovesAReplicaThatBacksAResignedLeader(t *testing.T) {
 		heal()
 		time.Sleep(8 * time.Second)
 		s.recoverPair()
+		require.Equal(t, "v", s.valueOf("s/kept"))
+	})
+}
+
+// Some survivors or all stop together, cleanly or not, before the recovery or at some moment of it.
+// With the first seed all do, and the tables are hit, so no node has a run.
+func TestRecoveryOutlivesRestartsOfManySurvivors(t *testing.T) {
+	onHitStage(t, *stageSeed%4 != 0, func(s stage) {
+		s.written("s/kept")
+		if s.dice.oneIn(2) {
+			s.terminate(s.node(5))
+			s.terminate(s.node(6))
+			time.Sleep(8 * time.Second)
+		} else {
+			s.loseAfter(func() {})
+		}
+		first := aside(func() error { return errorOf(s.tryRecovery()) })
+		time.Sleep([]time.Duration{between(s.dice, time.Second, 20*time.Second), 0, member.LeaseEndsWithin(6) + between(s.dice, time.Millisecond, time.Second)}[*stageSeed%5%3])
+		restarted, stop := s.machines[(*stageSeed-1)%3:4], oneOf(s.dice, s.terminate, (*machine).crash)
+		s.logf("%d survivors stop", len(restarted))
+		var stopping sync.WaitGroup
+		for _, m := range restarted {
+			stopping.Go(func() { stop(m) })
+		}
+		stopping.Wait()
+		for _, m := range restarted {
+			m.start(0)
+		}
+		s.logf("the first call ends with: %v", first())
+		_, err := s.tryRecovery()
+		require.NoError(t, err, s.status().Problems)
 		require.Equal(t, "v", s.valueOf("s/kept"))
 	})
 }
