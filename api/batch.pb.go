@@ -93,7 +93,13 @@ type Call struct {
 	Cursor *CursorRequest `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Step   *Step          `protobuf:"bytes,11,opt,name=step,proto3" json:"step,omitempty"`
 	// One page, answered with lookup and stamp.
-	Lookup        *LookupRequest `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Lookup *LookupRequest `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	// One page, answered with history and stamp.
+	History *HistoryRequest `protobuf:"bytes,76,opt,name=history,proto3" json:"history,omitempty"`
+	// Answered with wait, at the latest a second before the call's time is up.
+	Wait *WaitRequest `protobuf:"bytes,77,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Answered with fingerprint.
+	Fingerprint   *CountRequest `protobuf:"bytes,78,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +221,27 @@ func (x *Call) GetStep() *Step {
 func (x *Call) GetLookup() *LookupRequest {
 	if x != nil {
 		return x.Lookup
+	}
+	return nil
+}
+
+func (x *Call) GetHistory() *HistoryRequest {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Call) GetWait() *WaitRequest {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *Call) GetFingerprint() *CountRequest {
+	if x != nil {
+		return x.Fingerprint
 	}
 	return nil
 }
@@ -629,8 +656,11 @@ type Answer struct {
 	Hint  *Hint `protobuf:"bytes,12,opt,name=hint,proto3" json:"hint,omitempty"`
 	// Goes with the timestamp of a scan, a now or a cursor, and with the as_of of a get or a count.
 	// A step needs none, since its transaction stays with this node.
-	Stamp         string          `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Lookup        *LookupResponse `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Stamp         string               `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Lookup        *LookupResponse      `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	History       *HistoryResponse     `protobuf:"bytes,76,opt,name=history,proto3" json:"history,omitempty"`
+	Wait          *WaitResponse        `protobuf:"bytes,77,opt,name=wait,proto3" json:"wait,omitempty"`
+	Fingerprint   *FingerprintResponse `protobuf:"bytes,78,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +793,27 @@ func (x *Answer) GetLookup() *LookupResponse {
 	return nil
 }
 
+func (x *Answer) GetHistory() *HistoryResponse {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Answer) GetWait() *WaitResponse {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *Answer) GetFingerprint() *FingerprintResponse {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
 // Hint says which node serves some keys without a second hop. A wrong one costs only time.
 type Hint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -823,7 +874,7 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x0fapi/batch.proto\x12\n" +
 	"waybill.v1\x1a\x0fapi/error.proto\x1a\fapi/kv.proto\"/\n" +
 	"\x05Calls\x12&\n" +
-	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\xfc\x03\n" +
+	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\x9b\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -839,7 +890,10 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\v2\x19.waybill.v1.CursorRequestR\x06cursor\x12$\n" +
 	"\x04step\x18\v \x01(\v2\x10.waybill.v1.StepR\x04step\x121\n" +
-	"\x06lookup\x18K \x01(\v2\x19.waybill.v1.LookupRequestR\x06lookup\"c\n" +
+	"\x06lookup\x18K \x01(\v2\x19.waybill.v1.LookupRequestR\x06lookup\x124\n" +
+	"\ahistory\x18L \x01(\v2\x1a.waybill.v1.HistoryRequestR\ahistory\x12+\n" +
+	"\x04wait\x18M \x01(\v2\x17.waybill.v1.WaitRequestR\x04wait\x12:\n" +
+	"\vfingerprint\x18N \x01(\v2\x18.waybill.v1.CountRequestR\vfingerprint\"c\n" +
 	"\rCursorRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
@@ -872,7 +926,7 @@ const file_api_batch_proto_rawDesc = "" +
 	"\treceiving\x18\x02 \x01(\bR\treceiving\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\bR\x06cutOff\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\"\n" +
-	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\xdf\x03\n" +
+	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\x87\x05\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12(\n" +
@@ -888,7 +942,10 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x05again\x18\v \x01(\bR\x05again\x12$\n" +
 	"\x04hint\x18\f \x01(\v2\x10.waybill.v1.HintR\x04hint\x12\x14\n" +
 	"\x05stamp\x18\r \x01(\tR\x05stamp\x122\n" +
-	"\x06lookup\x18K \x01(\v2\x1a.waybill.v1.LookupResponseR\x06lookup\"C\n" +
+	"\x06lookup\x18K \x01(\v2\x1a.waybill.v1.LookupResponseR\x06lookup\x125\n" +
+	"\ahistory\x18L \x01(\v2\x1b.waybill.v1.HistoryResponseR\ahistory\x12,\n" +
+	"\x04wait\x18M \x01(\v2\x18.waybill.v1.WaitResponseR\x04wait\x12A\n" +
+	"\vfingerprint\x18N \x01(\v2\x1f.waybill.v1.FingerprintResponseR\vfingerprint\"C\n" +
 	"\x04Hint\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node2=\n" +
@@ -909,28 +966,33 @@ func file_api_batch_proto_rawDescGZIP() []byte {
 
 var file_api_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_batch_proto_goTypes = []any{
-	(*Calls)(nil),             // 0: waybill.v1.Calls
-	(*Call)(nil),              // 1: waybill.v1.Call
-	(*CursorRequest)(nil),     // 2: waybill.v1.CursorRequest
-	(*Step)(nil),              // 3: waybill.v1.Step
-	(*Answers)(nil),           // 4: waybill.v1.Answers
-	(*Beat)(nil),              // 5: waybill.v1.Beat
-	(*Answer)(nil),            // 6: waybill.v1.Answer
-	(*Hint)(nil),              // 7: waybill.v1.Hint
-	(*GetRequest)(nil),        // 8: waybill.v1.GetRequest
-	(*ScanRequest)(nil),       // 9: waybill.v1.ScanRequest
-	(*CountRequest)(nil),      // 10: waybill.v1.CountRequest
-	(*TxnRequest)(nil),        // 11: waybill.v1.TxnRequest
-	(*TxnStatusRequest)(nil),  // 12: waybill.v1.TxnStatusRequest
-	(*NowRequest)(nil),        // 13: waybill.v1.NowRequest
-	(*LookupRequest)(nil),     // 14: waybill.v1.LookupRequest
-	(*KeySpan)(nil),           // 15: waybill.v1.KeySpan
-	(*TxnRequest_Write)(nil),  // 16: waybill.v1.TxnRequest.Write
-	(*Error)(nil),             // 17: waybill.v1.Error
-	(*KeyValue)(nil),          // 18: waybill.v1.KeyValue
-	(*TxnResponse)(nil),       // 19: waybill.v1.TxnResponse
-	(*TxnStatusResponse)(nil), // 20: waybill.v1.TxnStatusResponse
-	(*LookupResponse)(nil),    // 21: waybill.v1.LookupResponse
+	(*Calls)(nil),               // 0: waybill.v1.Calls
+	(*Call)(nil),                // 1: waybill.v1.Call
+	(*CursorRequest)(nil),       // 2: waybill.v1.CursorRequest
+	(*Step)(nil),                // 3: waybill.v1.Step
+	(*Answers)(nil),             // 4: waybill.v1.Answers
+	(*Beat)(nil),                // 5: waybill.v1.Beat
+	(*Answer)(nil),              // 6: waybill.v1.Answer
+	(*Hint)(nil),                // 7: waybill.v1.Hint
+	(*GetRequest)(nil),          // 8: waybill.v1.GetRequest
+	(*ScanRequest)(nil),         // 9: waybill.v1.ScanRequest
+	(*CountRequest)(nil),        // 10: waybill.v1.CountRequest
+	(*TxnRequest)(nil),          // 11: waybill.v1.TxnRequest
+	(*TxnStatusRequest)(nil),    // 12: waybill.v1.TxnStatusRequest
+	(*NowRequest)(nil),          // 13: waybill.v1.NowRequest
+	(*LookupRequest)(nil),       // 14: waybill.v1.LookupRequest
+	(*HistoryRequest)(nil),      // 15: waybill.v1.HistoryRequest
+	(*WaitRequest)(nil),         // 16: waybill.v1.WaitRequest
+	(*KeySpan)(nil),             // 17: waybill.v1.KeySpan
+	(*TxnRequest_Write)(nil),    // 18: waybill.v1.TxnRequest.Write
+	(*Error)(nil),               // 19: waybill.v1.Error
+	(*KeyValue)(nil),            // 20: waybill.v1.KeyValue
+	(*TxnResponse)(nil),         // 21: waybill.v1.TxnResponse
+	(*TxnStatusResponse)(nil),   // 22: waybill.v1.TxnStatusResponse
+	(*LookupResponse)(nil),      // 23: waybill.v1.LookupResponse
+	(*HistoryResponse)(nil),     // 24: waybill.v1.HistoryResponse
+	(*WaitResponse)(nil),        // 25: waybill.v1.WaitResponse
+	(*FingerprintResponse)(nil), // 26: waybill.v1.FingerprintResponse
 }
 var file_api_batch_proto_depIdxs = []int32{
 	1,  // 0: waybill.v1.Calls.calls:type_name -> waybill.v1.Call
@@ -943,27 +1005,33 @@ var file_api_batch_proto_depIdxs = []int32{
 	2,  // 7: waybill.v1.Call.cursor:type_name -> waybill.v1.CursorRequest
 	3,  // 8: waybill.v1.Call.step:type_name -> waybill.v1.Step
 	14, // 9: waybill.v1.Call.lookup:type_name -> waybill.v1.LookupRequest
-	15, // 10: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
-	16, // 11: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
-	9,  // 12: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
-	14, // 13: waybill.v1.Step.lookup:type_name -> waybill.v1.LookupRequest
-	6,  // 14: waybill.v1.Answers.answers:type_name -> waybill.v1.Answer
-	5,  // 15: waybill.v1.Answers.beat:type_name -> waybill.v1.Beat
-	17, // 16: waybill.v1.Answer.error:type_name -> waybill.v1.Error
-	18, // 17: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
-	15, // 18: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
-	19, // 19: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
-	20, // 20: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
-	7,  // 21: waybill.v1.Answer.hint:type_name -> waybill.v1.Hint
-	21, // 22: waybill.v1.Answer.lookup:type_name -> waybill.v1.LookupResponse
-	15, // 23: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
-	0,  // 24: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
-	4,  // 25: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 10: waybill.v1.Call.history:type_name -> waybill.v1.HistoryRequest
+	16, // 11: waybill.v1.Call.wait:type_name -> waybill.v1.WaitRequest
+	10, // 12: waybill.v1.Call.fingerprint:type_name -> waybill.v1.CountRequest
+	17, // 13: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
+	18, // 14: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
+	9,  // 15: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
+	14, // 16: waybill.v1.Step.lookup:type_name -> waybill.v1.LookupRequest
+	6,  // 17: waybill.v1.Answers.answers:type_name -> waybill.v1.Answer
+	5,  // 18: waybill.v1.Answers.beat:type_name -> waybill.v1.Beat
+	19, // 19: waybill.v1.Answer.error:type_name -> waybill.v1.Error
+	20, // 20: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
+	17, // 21: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
+	21, // 22: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
+	22, // 23: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
+	7,  // 24: waybill.v1.Answer.hint:type_name -> waybill.v1.Hint
+	23, // 25: waybill.v1.Answer.lookup:type_name -> waybill.v1.LookupResponse
+	24, // 26: waybill.v1.Answer.history:type_name -> waybill.v1.HistoryResponse
+	25, // 27: waybill.v1.Answer.wait:type_name -> waybill.v1.WaitResponse
+	26, // 28: waybill.v1.Answer.fingerprint:type_name -> waybill.v1.FingerprintResponse
+	17, // 29: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
+	0,  // 30: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
+	4,  // 31: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
+	31, // [31:32] is the sub-list for method output_type
+	30, // [30:31] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_batch_proto_init() }

@@ -68,7 +68,7 @@ func (x TxnRequest_Write_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnRequest_Write_Kind.Descriptor instead.
 func (TxnRequest_Write_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13, 1, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{18, 1, 0}
 }
 
 type TxnStatusResponse_State int32
@@ -124,7 +124,7 @@ func (x TxnStatusResponse_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TxnStatusResponse_State.Descriptor instead.
 func (TxnStatusResponse_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // KeyValue is a key and what it holds.
@@ -497,6 +497,322 @@ func (x *CountResponse) GetRows() uint64 {
 	return 0
 }
 
+type FingerprintResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Fingerprint   string                 `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FingerprintResponse) Reset() {
+	*x = FingerprintResponse{}
+	mi := &file_api_kv_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FingerprintResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FingerprintResponse) ProtoMessage() {}
+
+func (x *FingerprintResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FingerprintResponse.ProtoReflect.Descriptor instead.
+func (*FingerprintResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FingerprintResponse) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *FingerprintResponse) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+type HistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Zero reads the present.
+	AsOf uint64 `protobuf:"fixed64,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The one that came with as_of.
+	Stamp string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The last page's next. Send its read_timestamp and stamp too.
+	After         uint64 `protobuf:"fixed64,4,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_api_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HistoryRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type HistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They leave out the key.
+	Versions      []*Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	ReadTimestamp uint64     `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	Stamp         string     `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Where the history goes on. It is zero at the end.
+	Next          uint64 `protobuf:"fixed64,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryResponse) Reset() {
+	*x = HistoryResponse{}
+	mi := &file_api_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryResponse) ProtoMessage() {}
+
+func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
+func (*HistoryResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryResponse) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *HistoryResponse) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *HistoryResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+type WaitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The timestamp of a version that the key still has, or a time that ChangesRequest.since could be.
+	After uint64 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	// These three are as in ChangesRequest.
+	Stamp         string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Unproven      bool   `protobuf:"varint,4,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Relative      bool   `protobuf:"varint,5,opt,name=relative,proto3" json:"relative,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitRequest) Reset() {
+	*x = WaitRequest{}
+	mi := &file_api_kv_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitRequest) ProtoMessage() {}
+
+func (x *WaitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
+func (*WaitRequest) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WaitRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *WaitRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *WaitRequest) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *WaitRequest) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
+}
+
+func (x *WaitRequest) GetRelative() bool {
+	if x != nil {
+		return x.Relative
+	}
+	return false
+}
+
+type WaitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is unset if the time was up first.
+	Version       *Version `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitResponse) Reset() {
+	*x = WaitResponse{}
+	mi := &file_api_kv_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitResponse) ProtoMessage() {}
+
+func (x *WaitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_kv_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitResponse.ProtoReflect.Descriptor instead.
+func (*WaitResponse) Descriptor() ([]byte, []int) {
+	return file_api_kv_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WaitResponse) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *KeySpan               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -517,7 +833,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_kv_proto_msgTypes[6]
+	mi := &file_api_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +845,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[6]
+	mi := &file_api_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +858,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanRequest) GetSpan() *KeySpan {
@@ -609,7 +925,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +937,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[7]
+	mi := &file_api_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +950,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanResponse) GetRows() []*KeyValue {
@@ -692,7 +1008,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +1020,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[8]
+	mi := &file_api_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +1033,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRequest) GetIndex() string {
@@ -813,7 +1129,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1141,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[9]
+	mi := &file_api_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1154,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupResponse) GetRows() []*KeyValue {
@@ -904,7 +1220,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1232,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[10]
+	mi := &file_api_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1245,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangesRequest) GetSpan() *KeySpan {
@@ -1026,7 +1342,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1354,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[11]
+	mi := &file_api_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1367,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangesResponse) GetVersions() []*Version {
@@ -1099,7 +1415,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1427,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[12]
+	mi := &file_api_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1440,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Version) GetKey() []byte {
@@ -1197,7 +1513,7 @@ type TxnRequest struct {
 
 func (x *TxnRequest) Reset() {
 	*x = TxnRequest{}
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1525,7 @@ func (x *TxnRequest) String() string {
 func (*TxnRequest) ProtoMessage() {}
 
 func (x *TxnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[13]
+	mi := &file_api_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1538,7 @@ func (x *TxnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
 func (*TxnRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TxnRequest) GetId() string {
@@ -1312,7 +1628,7 @@ type LockOwner struct {
 
 func (x *LockOwner) Reset() {
 	*x = LockOwner{}
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1640,7 @@ func (x *LockOwner) String() string {
 func (*LockOwner) ProtoMessage() {}
 
 func (x *LockOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[14]
+	mi := &file_api_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1653,7 @@ func (x *LockOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockOwner.ProtoReflect.Descriptor instead.
 func (*LockOwner) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockOwner) GetId() uint64 {
@@ -1391,7 +1707,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1719,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[15]
+	mi := &file_api_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1732,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LockRequest) GetOwner() *LockOwner {
@@ -1495,7 +1811,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1823,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[16]
+	mi := &file_api_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1836,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockResponse) GetReadTimestamp() uint64 {
@@ -1559,7 +1875,7 @@ type TxnResponse struct {
 
 func (x *TxnResponse) Reset() {
 	*x = TxnResponse{}
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1887,7 @@ func (x *TxnResponse) String() string {
 func (*TxnResponse) ProtoMessage() {}
 
 func (x *TxnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[17]
+	mi := &file_api_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1900,7 @@ func (x *TxnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
 func (*TxnResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TxnResponse) GetId() string {
@@ -1633,7 +1949,7 @@ type TxnStatusRequest struct {
 
 func (x *TxnStatusRequest) Reset() {
 	*x = TxnStatusRequest{}
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1961,7 @@ func (x *TxnStatusRequest) String() string {
 func (*TxnStatusRequest) ProtoMessage() {}
 
 func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[18]
+	mi := &file_api_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1974,7 @@ func (x *TxnStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusRequest.ProtoReflect.Descriptor instead.
 func (*TxnStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TxnStatusRequest) GetId() string {
@@ -1681,7 +1997,7 @@ type TxnStatusResponse struct {
 
 func (x *TxnStatusResponse) Reset() {
 	*x = TxnStatusResponse{}
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +2009,7 @@ func (x *TxnStatusResponse) String() string {
 func (*TxnStatusResponse) ProtoMessage() {}
 
 func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[19]
+	mi := &file_api_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +2022,7 @@ func (x *TxnStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnStatusResponse.ProtoReflect.Descriptor instead.
 func (*TxnStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TxnStatusResponse) GetState() TxnStatusResponse_State {
@@ -1738,7 +2054,7 @@ type NowRequest struct {
 
 func (x *NowRequest) Reset() {
 	*x = NowRequest{}
-	mi := &file_api_kv_proto_msgTypes[20]
+	mi := &file_api_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +2066,7 @@ func (x *NowRequest) String() string {
 func (*NowRequest) ProtoMessage() {}
 
 func (x *NowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[20]
+	mi := &file_api_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +2079,7 @@ func (x *NowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowRequest.ProtoReflect.Descriptor instead.
 func (*NowRequest) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_kv_proto_rawDescGZIP(), []int{25}
 }
 
 type NowResponse struct {
@@ -1776,7 +2092,7 @@ type NowResponse struct {
 
 func (x *NowResponse) Reset() {
 	*x = NowResponse{}
-	mi := &file_api_kv_proto_msgTypes[21]
+	mi := &file_api_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2104,7 @@ func (x *NowResponse) String() string {
 func (*NowResponse) ProtoMessage() {}
 
 func (x *NowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[21]
+	mi := &file_api_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2117,7 @@ func (x *NowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NowResponse.ProtoReflect.Descriptor instead.
 func (*NowResponse) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NowResponse) GetTimestamp() uint64 {
@@ -1830,7 +2146,7 @@ type TxnRequest_Condition struct {
 
 func (x *TxnRequest_Condition) Reset() {
 	*x = TxnRequest_Condition{}
-	mi := &file_api_kv_proto_msgTypes[22]
+	mi := &file_api_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2158,7 @@ func (x *TxnRequest_Condition) String() string {
 func (*TxnRequest_Condition) ProtoMessage() {}
 
 func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[22]
+	mi := &file_api_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2171,7 @@ func (x *TxnRequest_Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Condition.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Condition) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_kv_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *TxnRequest_Condition) GetKey() []byte {
@@ -1892,7 +2208,7 @@ type TxnRequest_Write struct {
 
 func (x *TxnRequest_Write) Reset() {
 	*x = TxnRequest_Write{}
-	mi := &file_api_kv_proto_msgTypes[23]
+	mi := &file_api_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2220,7 @@ func (x *TxnRequest_Write) String() string {
 func (*TxnRequest_Write) ProtoMessage() {}
 
 func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_kv_proto_msgTypes[23]
+	mi := &file_api_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2233,7 @@ func (x *TxnRequest_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnRequest_Write.ProtoReflect.Descriptor instead.
 func (*TxnRequest_Write) Descriptor() ([]byte, []int) {
-	return file_api_kv_proto_rawDescGZIP(), []int{13, 1}
+	return file_api_kv_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *TxnRequest_Write) GetKind() TxnRequest_Write_Kind {
@@ -1978,7 +2294,28 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"#\n" +
 	"\rCountResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xd1\x01\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"K\n" +
+	"\x13FingerprintResponse\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\tR\vfingerprint\"c\n" +
+	"\x0eHistoryRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x13\n" +
+	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x06R\x05after\"\x93\x01\n" +
+	"\x0fHistoryResponse\x12/\n" +
+	"\bversions\x18\x01 \x03(\v2\x13.waybill.v1.VersionR\bversions\x12%\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\x06R\x04next\"\x83\x01\n" +
+	"\vWaitRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x1a\n" +
+	"\bunproven\x18\x04 \x01(\bR\bunproven\x12\x1a\n" +
+	"\brelative\x18\x05 \x01(\bR\brelative\"=\n" +
+	"\fWaitResponse\x12-\n" +
+	"\aversion\x18\x01 \x01(\v2\x13.waybill.v1.VersionR\aversion\"\xd1\x01\n" +
 	"\vScanRequest\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x06R\x04asOf\x12\x14\n" +
@@ -2111,12 +2448,15 @@ const file_api_kv_proto_rawDesc = "" +
 	"NowRequest\"A\n" +
 	"\vNowResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\tR\x05stamp2\xf6\x04\n" +
+	"\x05stamp\x18\x02 \x01(\tR\x05stamp2\xbf\x06\n" +
 	"\x02KV\x126\n" +
 	"\x03Get\x12\x16.waybill.v1.GetRequest\x1a\x17.waybill.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x17.waybill.v1.ScanRequest\x1a\x18.waybill.v1.ScanResponse0\x01\x12?\n" +
 	"\x06Lookup\x12\x19.waybill.v1.LookupRequest\x1a\x1a.waybill.v1.LookupResponse\x12<\n" +
-	"\x05Count\x12\x18.waybill.v1.CountRequest\x1a\x19.waybill.v1.CountResponse\x12D\n" +
+	"\x05Count\x12\x18.waybill.v1.CountRequest\x1a\x19.waybill.v1.CountResponse\x12H\n" +
+	"\vFingerprint\x12\x18.waybill.v1.CountRequest\x1a\x1f.waybill.v1.FingerprintResponse\x12B\n" +
+	"\aHistory\x12\x1a.waybill.v1.HistoryRequest\x1a\x1b.waybill.v1.HistoryResponse\x129\n" +
+	"\x04Wait\x12\x17.waybill.v1.WaitRequest\x1a\x18.waybill.v1.WaitResponse\x12D\n" +
 	"\aChanges\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x12A\n" +
 	"\x04Feed\x12\x1a.waybill.v1.ChangesRequest\x1a\x1b.waybill.v1.ChangesResponse0\x01\x126\n" +
 	"\x03Txn\x12\x16.waybill.v1.TxnRequest\x1a\x17.waybill.v1.TxnResponse\x129\n" +
@@ -2137,7 +2477,7 @@ func file_api_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_kv_proto_goTypes = []any{
 	(TxnRequest_Write_Kind)(0),   // 0: waybill.v1.TxnRequest.Write.Kind
 	(TxnStatusResponse_State)(0), // 1: waybill.v1.TxnStatusResponse.State
@@ -2147,71 +2487,84 @@ var file_api_kv_proto_goTypes = []any{
 	(*GetResponse)(nil),          // 5: waybill.v1.GetResponse
 	(*CountRequest)(nil),         // 6: waybill.v1.CountRequest
 	(*CountResponse)(nil),        // 7: waybill.v1.CountResponse
-	(*ScanRequest)(nil),          // 8: waybill.v1.ScanRequest
-	(*ScanResponse)(nil),         // 9: waybill.v1.ScanResponse
-	(*LookupRequest)(nil),        // 10: waybill.v1.LookupRequest
-	(*LookupResponse)(nil),       // 11: waybill.v1.LookupResponse
-	(*ChangesRequest)(nil),       // 12: waybill.v1.ChangesRequest
-	(*ChangesResponse)(nil),      // 13: waybill.v1.ChangesResponse
-	(*Version)(nil),              // 14: waybill.v1.Version
-	(*TxnRequest)(nil),           // 15: waybill.v1.TxnRequest
-	(*LockOwner)(nil),            // 16: waybill.v1.LockOwner
-	(*LockRequest)(nil),          // 17: waybill.v1.LockRequest
-	(*LockResponse)(nil),         // 18: waybill.v1.LockResponse
-	(*TxnResponse)(nil),          // 19: waybill.v1.TxnResponse
-	(*TxnStatusRequest)(nil),     // 20: waybill.v1.TxnStatusRequest
-	(*TxnStatusResponse)(nil),    // 21: waybill.v1.TxnStatusResponse
-	(*NowRequest)(nil),           // 22: waybill.v1.NowRequest
-	(*NowResponse)(nil),          // 23: waybill.v1.NowResponse
-	(*TxnRequest_Condition)(nil), // 24: waybill.v1.TxnRequest.Condition
-	(*TxnRequest_Write)(nil),     // 25: waybill.v1.TxnRequest.Write
+	(*FingerprintResponse)(nil),  // 8: waybill.v1.FingerprintResponse
+	(*HistoryRequest)(nil),       // 9: waybill.v1.HistoryRequest
+	(*HistoryResponse)(nil),      // 10: waybill.v1.HistoryResponse
+	(*WaitRequest)(nil),          // 11: waybill.v1.WaitRequest
+	(*WaitResponse)(nil),         // 12: waybill.v1.WaitResponse
+	(*ScanRequest)(nil),          // 13: waybill.v1.ScanRequest
+	(*ScanResponse)(nil),         // 14: waybill.v1.ScanResponse
+	(*LookupRequest)(nil),        // 15: waybill.v1.LookupRequest
+	(*LookupResponse)(nil),       // 16: waybill.v1.LookupResponse
+	(*ChangesRequest)(nil),       // 17: waybill.v1.ChangesRequest
+	(*ChangesResponse)(nil),      // 18: waybill.v1.ChangesResponse
+	(*Version)(nil),              // 19: waybill.v1.Version
+	(*TxnRequest)(nil),           // 20: waybill.v1.TxnRequest
+	(*LockOwner)(nil),            // 21: waybill.v1.LockOwner
+	(*LockRequest)(nil),          // 22: waybill.v1.LockRequest
+	(*LockResponse)(nil),         // 23: waybill.v1.LockResponse
+	(*TxnResponse)(nil),          // 24: waybill.v1.TxnResponse
+	(*TxnStatusRequest)(nil),     // 25: waybill.v1.TxnStatusRequest
+	(*TxnStatusResponse)(nil),    // 26: waybill.v1.TxnStatusResponse
+	(*NowRequest)(nil),           // 27: waybill.v1.NowRequest
+	(*NowResponse)(nil),          // 28: waybill.v1.NowResponse
+	(*TxnRequest_Condition)(nil), // 29: waybill.v1.TxnRequest.Condition
+	(*TxnRequest_Write)(nil),     // 30: waybill.v1.TxnRequest.Write
 }
 var file_api_kv_proto_depIdxs = []int32{
 	2,  // 0: waybill.v1.GetResponse.row:type_name -> waybill.v1.KeyValue
 	2,  // 1: waybill.v1.GetResponse.rows:type_name -> waybill.v1.KeyValue
 	3,  // 2: waybill.v1.CountRequest.span:type_name -> waybill.v1.KeySpan
-	3,  // 3: waybill.v1.ScanRequest.span:type_name -> waybill.v1.KeySpan
-	2,  // 4: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
-	25, // 5: waybill.v1.LookupRequest.pending:type_name -> waybill.v1.TxnRequest.Write
-	2,  // 6: waybill.v1.LookupResponse.rows:type_name -> waybill.v1.KeyValue
-	3,  // 7: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
-	14, // 8: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
-	24, // 9: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
-	25, // 10: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
-	3,  // 11: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
-	16, // 12: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
-	16, // 13: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
-	8,  // 14: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
-	3,  // 15: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
-	2,  // 16: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
-	2,  // 17: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
-	1,  // 18: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
-	0,  // 19: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
-	4,  // 20: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
-	8,  // 21: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
-	10, // 22: waybill.v1.KV.Lookup:input_type -> waybill.v1.LookupRequest
-	6,  // 23: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
-	12, // 24: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
-	12, // 25: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
-	15, // 26: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	17, // 27: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
-	20, // 28: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	22, // 29: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 30: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	9,  // 31: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	11, // 32: waybill.v1.KV.Lookup:output_type -> waybill.v1.LookupResponse
-	7,  // 33: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
-	13, // 34: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
-	13, // 35: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
-	19, // 36: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	18, // 37: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
-	21, // 38: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	23, // 39: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	30, // [30:40] is the sub-list for method output_type
-	20, // [20:30] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 3: waybill.v1.HistoryResponse.versions:type_name -> waybill.v1.Version
+	19, // 4: waybill.v1.WaitResponse.version:type_name -> waybill.v1.Version
+	3,  // 5: waybill.v1.ScanRequest.span:type_name -> waybill.v1.KeySpan
+	2,  // 6: waybill.v1.ScanResponse.rows:type_name -> waybill.v1.KeyValue
+	30, // 7: waybill.v1.LookupRequest.pending:type_name -> waybill.v1.TxnRequest.Write
+	2,  // 8: waybill.v1.LookupResponse.rows:type_name -> waybill.v1.KeyValue
+	3,  // 9: waybill.v1.ChangesRequest.span:type_name -> waybill.v1.KeySpan
+	19, // 10: waybill.v1.ChangesResponse.versions:type_name -> waybill.v1.Version
+	29, // 11: waybill.v1.TxnRequest.conditions:type_name -> waybill.v1.TxnRequest.Condition
+	30, // 12: waybill.v1.TxnRequest.writes:type_name -> waybill.v1.TxnRequest.Write
+	3,  // 13: waybill.v1.TxnRequest.read_spans:type_name -> waybill.v1.KeySpan
+	21, // 14: waybill.v1.TxnRequest.lock_owner:type_name -> waybill.v1.LockOwner
+	21, // 15: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
+	13, // 16: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
+	3,  // 17: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
+	2,  // 18: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
+	2,  // 19: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
+	1,  // 20: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
+	0,  // 21: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
+	4,  // 22: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
+	13, // 23: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
+	15, // 24: waybill.v1.KV.Lookup:input_type -> waybill.v1.LookupRequest
+	6,  // 25: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
+	6,  // 26: waybill.v1.KV.Fingerprint:input_type -> waybill.v1.CountRequest
+	9,  // 27: waybill.v1.KV.History:input_type -> waybill.v1.HistoryRequest
+	11, // 28: waybill.v1.KV.Wait:input_type -> waybill.v1.WaitRequest
+	17, // 29: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
+	17, // 30: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
+	20, // 31: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	22, // 32: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
+	25, // 33: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	27, // 34: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 35: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	14, // 36: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	16, // 37: waybill.v1.KV.Lookup:output_type -> waybill.v1.LookupResponse
+	7,  // 38: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
+	8,  // 39: waybill.v1.KV.Fingerprint:output_type -> waybill.v1.FingerprintResponse
+	10, // 40: waybill.v1.KV.History:output_type -> waybill.v1.HistoryResponse
+	12, // 41: waybill.v1.KV.Wait:output_type -> waybill.v1.WaitResponse
+	18, // 42: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	18, // 43: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
+	24, // 44: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	23, // 45: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
+	26, // 46: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	28, // 47: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }
@@ -2225,7 +2578,7 @@ func file_api_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_kv_proto_rawDesc), len(file_api_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

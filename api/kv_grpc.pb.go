@@ -19,16 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KV_Get_FullMethodName       = "/waybill.v1.KV/Get"
-	KV_Scan_FullMethodName      = "/waybill.v1.KV/Scan"
-	KV_Lookup_FullMethodName    = "/waybill.v1.KV/Lookup"
-	KV_Count_FullMethodName     = "/waybill.v1.KV/Count"
-	KV_Changes_FullMethodName   = "/waybill.v1.KV/Changes"
-	KV_Feed_FullMethodName      = "/waybill.v1.KV/Feed"
-	KV_Txn_FullMethodName       = "/waybill.v1.KV/Txn"
-	KV_Lock_FullMethodName      = "/waybill.v1.KV/Lock"
-	KV_TxnStatus_FullMethodName = "/waybill.v1.KV/TxnStatus"
-	KV_Now_FullMethodName       = "/waybill.v1.KV/Now"
+	KV_Get_FullMethodName         = "/waybill.v1.KV/Get"
+	KV_Scan_FullMethodName        = "/waybill.v1.KV/Scan"
+	KV_Lookup_FullMethodName      = "/waybill.v1.KV/Lookup"
+	KV_Count_FullMethodName       = "/waybill.v1.KV/Count"
+	KV_Fingerprint_FullMethodName = "/waybill.v1.KV/Fingerprint"
+	KV_History_FullMethodName     = "/waybill.v1.KV/History"
+	KV_Wait_FullMethodName        = "/waybill.v1.KV/Wait"
+	KV_Changes_FullMethodName     = "/waybill.v1.KV/Changes"
+	KV_Feed_FullMethodName        = "/waybill.v1.KV/Feed"
+	KV_Txn_FullMethodName         = "/waybill.v1.KV/Txn"
+	KV_Lock_FullMethodName        = "/waybill.v1.KV/Lock"
+	KV_TxnStatus_FullMethodName   = "/waybill.v1.KV/TxnStatus"
+	KV_Now_FullMethodName         = "/waybill.v1.KV/Now"
 )
 
 // KVClient is the client API for KV service.
@@ -53,6 +56,13 @@ type KVClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	// Count counts a span's rows in one snapshot, on the nodes that hold them.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Fingerprint checksums a span's keys and values in one snapshot.
+	Fingerprint(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*FingerprintResponse, error)
+	// History reads one page of a key's kept versions, deletions included, newest first.
+	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
+	// Wait returns a key's first version after a time, as soon as there is one. A second before the call's deadline, it
+	// answers with none. The same request may then be sent again, to any node.
+	Wait(ctx context.Context, in *WaitRequest, opts ...grpc.CallOption) (*WaitResponse, error)
 	// Changes streams every version of a span in a period, each key's oldest first. It takes no cursor and no part.
 	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesResponse], error)
 	// Feed is Changes that takes those too. A node of an earlier release would ignore them, and lacks this call.
@@ -119,6 +129,36 @@ func (c *kVClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CountResponse)
 	err := c.cc.Invoke(ctx, KV_Count_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) Fingerprint(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*FingerprintResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FingerprintResponse)
+	err := c.cc.Invoke(ctx, KV_Fingerprint_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HistoryResponse)
+	err := c.cc.Invoke(ctx, KV_History_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) Wait(ctx context.Context, in *WaitRequest, opts ...grpc.CallOption) (*WaitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WaitResponse)
+	err := c.cc.Invoke(ctx, KV_Wait_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,6 +265,13 @@ type KVServer interface {
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Count counts a span's rows in one snapshot, on the nodes that hold them.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Fingerprint checksums a span's keys and values in one snapshot.
+	Fingerprint(context.Context, *CountRequest) (*FingerprintResponse, error)
+	// History reads one page of a key's kept versions, deletions included, newest first.
+	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
+	// Wait returns a key's first version after a time, as soon as there is one. A second before the call's deadline, it
+	// answers with none. The same request may then be sent again, to any node.
+	Wait(context.Context, *WaitRequest) (*WaitResponse, error)
 	// Changes streams every version of a span in a period, each key's oldest first. It takes no cursor and no part.
 	Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error
 	// Feed is Changes that takes those too. A node of an earlier release would ignore them, and lacks this call.
@@ -259,6 +306,15 @@ func (UnimplementedKVServer) Lookup(context.Context, *LookupRequest) (*LookupRes
 }
 func (UnimplementedKVServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedKVServer) Fingerprint(context.Context, *CountRequest) (*FingerprintResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Fingerprint not implemented")
+}
+func (UnimplementedKVServer) History(context.Context, *HistoryRequest) (*HistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method History not implemented")
+}
+func (UnimplementedKVServer) Wait(context.Context, *WaitRequest) (*WaitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Wait not implemented")
 }
 func (UnimplementedKVServer) Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangesResponse]) error {
 	return status.Error(codes.Unimplemented, "method Changes not implemented")
@@ -360,6 +416,60 @@ func _KV_Count_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KVServer).Count(ctx, req.(*CountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_Fingerprint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).Fingerprint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_Fingerprint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).Fingerprint(ctx, req.(*CountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_History_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).History(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_History_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).History(ctx, req.(*HistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_Wait_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).Wait(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_Wait_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).Wait(ctx, req.(*WaitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -476,6 +586,18 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _KV_Count_Handler,
+		},
+		{
+			MethodName: "Fingerprint",
+			Handler:    _KV_Fingerprint_Handler,
+		},
+		{
+			MethodName: "History",
+			Handler:    _KV_History_Handler,
+		},
+		{
+			MethodName: "Wait",
+			Handler:    _KV_Wait_Handler,
 		},
 		{
 			MethodName: "Txn",

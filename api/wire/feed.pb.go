@@ -653,6 +653,114 @@ func (x *PositionRecordsResponse) GetExpired() bool {
 	return false
 }
 
+// WatchRequest begins and ends watches.
+type WatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Begin         []*WatchRequest_Watch  `protobuf:"bytes,1,rep,name=begin,proto3" json:"begin,omitempty"`
+	End           []uint64               `protobuf:"varint,2,rep,packed,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_api_wire_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WatchRequest) GetBegin() []*WatchRequest_Watch {
+	if x != nil {
+		return x.Begin
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetEnd() []uint64 {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// WatchResponse names watches by their ids.
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are in place: a read from now on sees every write that does not end them.
+	Begun []uint64 `protobuf:"varint,1,rep,packed,name=begun,proto3" json:"begun,omitempty"`
+	// These are over, since their keys may have changed, or are not served here. One that was refused has never begun.
+	Ended         []uint64 `protobuf:"varint,2,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_api_wire_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WatchResponse) GetBegun() []uint64 {
+	if x != nil {
+		return x.Begun
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetEnded() []uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 // Step adds to a count for all keys from its own on. The count is one for idle keys, and zero for others.
 type IdleResponse_Step struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +772,7 @@ type IdleResponse_Step struct {
 
 func (x *IdleResponse_Step) Reset() {
 	*x = IdleResponse_Step{}
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +784,7 @@ func (x *IdleResponse_Step) String() string {
 func (*IdleResponse_Step) ProtoMessage() {}
 
 func (x *IdleResponse_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[8]
+	mi := &file_api_wire_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +827,7 @@ type RecordedLineage_Peer struct {
 
 func (x *RecordedLineage_Peer) Reset() {
 	*x = RecordedLineage_Peer{}
-	mi := &file_api_wire_feed_proto_msgTypes[9]
+	mi := &file_api_wire_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +839,7 @@ func (x *RecordedLineage_Peer) String() string {
 func (*RecordedLineage_Peer) ProtoMessage() {}
 
 func (x *RecordedLineage_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_feed_proto_msgTypes[9]
+	mi := &file_api_wire_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,6 +874,59 @@ func (x *RecordedLineage_Peer) GetSeenIn() uint64 {
 		return x.SeenIn
 	}
 	return 0
+}
+
+// Watch is of one key. Its id is new to the stream.
+type WatchRequest_Watch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest_Watch) Reset() {
+	*x = WatchRequest_Watch{}
+	mi := &file_api_wire_feed_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest_Watch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest_Watch) ProtoMessage() {}
+
+func (x *WatchRequest_Watch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_feed_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest_Watch.ProtoReflect.Descriptor instead.
+func (*WatchRequest_Watch) Descriptor() ([]byte, []int) {
+	return file_api_wire_feed_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *WatchRequest_Watch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WatchRequest_Watch) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
 }
 
 var File_api_wire_feed_proto protoreflect.FileDescriptor
@@ -833,9 +994,19 @@ const file_api_wire_feed_proto_rawDesc = "" +
 	"\tproof_cut\x18\f \x01(\bR\bproofCut\"\x18\n" +
 	"\x16PositionRecordsRequest\"3\n" +
 	"\x17PositionRecordsResponse\x12\x18\n" +
-	"\aexpired\x18\x03 \x01(\bR\aexpired2I\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\"\x83\x01\n" +
+	"\fWatchRequest\x126\n" +
+	"\x05begin\x18\x01 \x03(\v2 .waybill.wire.WatchRequest.WatchR\x05begin\x12\x10\n" +
+	"\x03end\x18\x02 \x03(\x04R\x03end\x1a)\n" +
+	"\x05Watch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\";\n" +
+	"\rWatchResponse\x12\x14\n" +
+	"\x05begun\x18\x01 \x03(\x04R\x05begun\x12\x14\n" +
+	"\x05ended\x18\x02 \x03(\x04R\x05ended2\x8f\x01\n" +
 	"\x04Feed\x12A\n" +
-	"\x04Idle\x12\x19.waybill.wire.IdleRequest\x1a\x1a.waybill.wire.IdleResponse(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\x04Idle\x12\x19.waybill.wire.IdleRequest\x1a\x1a.waybill.wire.IdleResponse(\x010\x01\x12D\n" +
+	"\x05Watch\x12\x1a.waybill.wire.WatchRequest\x1a\x1b.waybill.wire.WatchResponse(\x010\x01B(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_feed_proto_rawDescOnce sync.Once
@@ -849,7 +1020,7 @@ func file_api_wire_feed_proto_rawDescGZIP() []byte {
 	return file_api_wire_feed_proto_rawDescData
 }
 
-var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_wire_feed_proto_goTypes = []any{
 	(*IdleRequest)(nil),             // 0: waybill.wire.IdleRequest
 	(*IdleResponse)(nil),            // 1: waybill.wire.IdleResponse
@@ -859,26 +1030,32 @@ var file_api_wire_feed_proto_goTypes = []any{
 	(*Cursor)(nil),                  // 5: waybill.wire.Cursor
 	(*PositionRecordsRequest)(nil),  // 6: waybill.wire.PositionRecordsRequest
 	(*PositionRecordsResponse)(nil), // 7: waybill.wire.PositionRecordsResponse
-	(*IdleResponse_Step)(nil),       // 8: waybill.wire.IdleResponse.Step
-	(*RecordedLineage_Peer)(nil),    // 9: waybill.wire.RecordedLineage.Peer
-	(*LogPosition)(nil),             // 10: waybill.wire.LogPosition
+	(*WatchRequest)(nil),            // 8: waybill.wire.WatchRequest
+	(*WatchResponse)(nil),           // 9: waybill.wire.WatchResponse
+	(*IdleResponse_Step)(nil),       // 10: waybill.wire.IdleResponse.Step
+	(*RecordedLineage_Peer)(nil),    // 11: waybill.wire.RecordedLineage.Peer
+	(*WatchRequest_Watch)(nil),      // 12: waybill.wire.WatchRequest.Watch
+	(*LogPosition)(nil),             // 13: waybill.wire.LogPosition
 }
 var file_api_wire_feed_proto_depIdxs = []int32{
 	4,  // 0: waybill.wire.IdleRequest.reached:type_name -> waybill.wire.Reached
 	6,  // 1: waybill.wire.IdleRequest.position_records:type_name -> waybill.wire.PositionRecordsRequest
 	4,  // 2: waybill.wire.IdleRequest.unconfirmed:type_name -> waybill.wire.Reached
-	8,  // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
+	10, // 3: waybill.wire.IdleResponse.steps:type_name -> waybill.wire.IdleResponse.Step
 	7,  // 4: waybill.wire.IdleResponse.position_records:type_name -> waybill.wire.PositionRecordsResponse
 	2,  // 5: waybill.wire.IdleResponse.during:type_name -> waybill.wire.Period
-	10, // 6: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
-	9,  // 7: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
-	0,  // 8: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
-	1,  // 9: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
-	9,  // [9:10] is the sub-list for method output_type
-	8,  // [8:9] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 6: waybill.wire.RecordedLineage.runs:type_name -> waybill.wire.LogPosition
+	11, // 7: waybill.wire.RecordedLineage.peers:type_name -> waybill.wire.RecordedLineage.Peer
+	12, // 8: waybill.wire.WatchRequest.begin:type_name -> waybill.wire.WatchRequest.Watch
+	0,  // 9: waybill.wire.Feed.Idle:input_type -> waybill.wire.IdleRequest
+	8,  // 10: waybill.wire.Feed.Watch:input_type -> waybill.wire.WatchRequest
+	1,  // 11: waybill.wire.Feed.Idle:output_type -> waybill.wire.IdleResponse
+	9,  // 12: waybill.wire.Feed.Watch:output_type -> waybill.wire.WatchResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_feed_proto_init() }
@@ -893,7 +1070,7 @@ func file_api_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_feed_proto_rawDesc), len(file_api_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Feed_Idle_FullMethodName = "/waybill.wire.Feed/Idle"
+	Feed_Idle_FullMethodName  = "/waybill.wire.Feed/Idle"
+	Feed_Watch_FullMethodName = "/waybill.wire.Feed/Watch"
 )
 
 // FeedClient is the client API for Feed service.
@@ -31,6 +32,8 @@ type FeedClient interface {
 	// Idle answers each request with the keys that the store serves and that have no version in its period.
 	// For those keys it counts as a read at the period's end.
 	Idle(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[IdleRequest, IdleResponse], error)
+	// Watch says when keys that the store serves may have changed. The store speaks at least twice a second.
+	Watch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchRequest, WatchResponse], error)
 }
 
 type feedClient struct {
@@ -54,6 +57,19 @@ func (c *feedClient) Idle(ctx context.Context, opts ...grpc.CallOption) (grpc.Bi
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_IdleClient = grpc.BidiStreamingClient[IdleRequest, IdleResponse]
 
+func (c *feedClient) Watch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchRequest, WatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Feed_ServiceDesc.Streams[1], Feed_Watch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRequest, WatchResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Feed_WatchClient = grpc.BidiStreamingClient[WatchRequest, WatchResponse]
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -63,6 +79,8 @@ type FeedServer interface {
 	// Idle answers each request with the keys that the store serves and that have no version in its period.
 	// For those keys it counts as a read at the period's end.
 	Idle(grpc.BidiStreamingServer[IdleRequest, IdleResponse]) error
+	// Watch says when keys that the store serves may have changed. The store speaks at least twice a second.
+	Watch(grpc.BidiStreamingServer[WatchRequest, WatchResponse]) error
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -75,6 +93,9 @@ type UnimplementedFeedServer struct{}
 
 func (UnimplementedFeedServer) Idle(grpc.BidiStreamingServer[IdleRequest, IdleResponse]) error {
 	return status.Error(codes.Unimplemented, "method Idle not implemented")
+}
+func (UnimplementedFeedServer) Watch(grpc.BidiStreamingServer[WatchRequest, WatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method Watch not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -104,6 +125,13 @@ func _Feed_Idle_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_IdleServer = grpc.BidiStreamingServer[IdleRequest, IdleResponse]
 
+func _Feed_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(FeedServer).Watch(&grpc.GenericServerStream[WatchRequest, WatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Feed_WatchServer = grpc.BidiStreamingServer[WatchRequest, WatchResponse]
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -115,6 +143,12 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Idle",
 			Handler:       _Feed_Idle_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Watch",
+			Handler:       _Feed_Watch_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

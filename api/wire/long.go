@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -13,7 +14,14 @@ const catchingUp = 10 * time.Second
 // it uses no credit, and waits at its node for workers of its own. A scan that others may be queued behind is none.
 func (r *Request) LongRead() bool {
 	if e := r.Export; e != nil {
-		return e.ChangesOnly && e.End > e.Start+uint64(catchingUp)
+		return !r.waitsForKey() && e.ChangesOnly && e.End > e.Start+uint64(catchingUp)
 	}
 	return r.Scan.GetLong() && r.Scan.LockOwner == 0 && !r.Urgent && keys.IsUser(r.Key)
+}
+
+// waitsForKey reports whether the request is an export of one key from a caller's own time, as a wait makes. It costs what a
+// history does, and somebody is waiting for it, so it is no bulk work.
+func (r *Request) waitsForKey() bool {
+	e := r.Export
+	return e != nil && e.ChangesOnly && e.BareStart && !e.WithinPeriod && len(r.End) == len(r.Key)+1 && r.End[len(r.Key)] == 0 && bytes.HasPrefix(r.End, r.Key)
 }

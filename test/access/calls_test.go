@@ -81,6 +81,13 @@ func grpcExamples(now uint64) map[string][]example[proto.Message] {
 			{toRead, func(p string) m { return &api.CountRequest{Span: spanUnder(p)} }},
 			{wholeCluster, func(string) m { return &api.CountRequest{} }},
 		},
+		api.KV_Fingerprint_FullMethodName: {
+			{toRead, func(p string) m { return &api.CountRequest{Span: spanUnder(p)} }},
+			{wholeCluster, func(string) m { return &api.CountRequest{} }},
+		},
+		api.KV_History_FullMethodName: {{toRead, func(p string) m { return &api.HistoryRequest{Key: key(p)} }}},
+		// Its time is refused at once, if its key is not.
+		api.KV_Wait_FullMethodName: {{toRead, func(p string) m { return &api.WaitRequest{Key: key(p), After: 1} }}},
 		api.KV_Scan_FullMethodName: {
 			{toRead, func(p string) m { return &api.ScanRequest{Span: spanUnder(p), WithCursor: true} }},
 			{wholeCluster, func(string) m { return &api.ScanRequest{} }},
@@ -113,7 +120,7 @@ func grpcExamples(now uint64) map[string][]example[proto.Message] {
 			{wholeCluster, func(string) m { return &api.LockRequest{Owner: owner, Scan: &api.ScanRequest{}} }},
 		},
 		// What these tell of others' keys has tests of its own.
-		api.KV_TxnStatus_FullMethodName: keyless, wire.Feed_Idle_FullMethodName: keyless,
+		api.KV_TxnStatus_FullMethodName: keyless, wire.Feed_Idle_FullMethodName: keyless, wire.Feed_Watch_FullMethodName: keyless,
 		api.KV_Lookup_FullMethodName: keyless, wire.Lookups_Page_FullMethodName: keyless, wire.Lookups_Refresh_FullMethodName: keyless,
 		api.Batch_Stream_FullMethodName: keyless,
 		api.KV_Now_FullMethodName:       keyless, wire.Routing_Now_FullMethodName: keyless, wire.Routing_Nodes_FullMethodName: keyless,
@@ -167,6 +174,7 @@ func (c *caller) batchCalls(now uint64) (calls []call) {
 	examples := map[protoreflect.Name][]example[m]{
 		"get": same[api.KV_Get_FullMethodName], "scan": same[api.KV_Scan_FullMethodName],
 		"count": same[api.KV_Count_FullMethodName], "txn": same[api.KV_Txn_FullMethodName],
+		"fingerprint": same[api.KV_Fingerprint_FullMethodName], "history": same[api.KV_History_FullMethodName], "wait": same[api.KV_Wait_FullMethodName],
 		"status": {{nothing, func(string) m { return &api.TxnStatusRequest{Id: "x"} }}},
 		"lookup": {{nothing, func(string) m { return &api.LookupRequest{Index: "x"} }}},
 		"now":    {{nothing, func(string) m { return &api.NowRequest{} }}},
@@ -226,15 +234,18 @@ func (c *caller) httpCalls() (calls []call) {
 		text  string
 	}
 	examples := map[string][]body{
-		"/v1/get":        {{toRead, `{"key":"@k"}`}, {toRead, `{"keys":[{"key":"own/k"},{"key":"@k"}]}`}},
-		"/v1/count":      {{toRead, `{"prefix":"@"}`}, {wholeCluster, `{}`}},
-		"/v1/scan":       {{toRead, `{"prefix":"@"}`}, {wholeCluster, `{}`}},
-		"/v1/changes":    {{toRead, `{"prefix":"@","since":"-1ms"}`}, {wholeCluster, `{"since":"-1ms"}`}},
-		"/v1/txn":        {{toWrite, `{"then":[{"delete":{"key":"@k"}}]}`}, {toRead, `{"if":[{"key":"@k","absent":true}]}`}},
-		"/v1/lock":       {{toRead, `{"owner":{"id":"1","since":"1"},"keys":[{"key":"@k"}]}`}},
-		"/v1/txn/status": {{nothing, `{"id":"x"}`}},
-		"/v1/lookup":     {{nothing, `{"index":"x"}`}},
-		"/v1/now":        {{nothing, `{}`}},
+		"/v1/get":         {{toRead, `{"key":"@k"}`}, {toRead, `{"keys":[{"key":"own/k"},{"key":"@k"}]}`}},
+		"/v1/count":       {{toRead, `{"prefix":"@"}`}, {wholeCluster, `{}`}},
+		"/v1/fingerprint": {{toRead, `{"prefix":"@"}`}, {wholeCluster, `{}`}},
+		"/v1/history":     {{toRead, `{"key":"@k"}`}},
+		"/v1/wait":        {{toRead, `{"key":"@k","after":"-1ms","timeout":"0s"}`}},
+		"/v1/scan":        {{toRead, `{"prefix":"@"}`}, {wholeCluster, `{}`}},
+		"/v1/changes":     {{toRead, `{"prefix":"@","since":"-1ms"}`}, {wholeCluster, `{"since":"-1ms"}`}},
+		"/v1/txn":         {{toWrite, `{"then":[{"delete":{"key":"@k"}}]}`}, {toRead, `{"if":[{"key":"@k","absent":true}]}`}},
+		"/v1/lock":        {{toRead, `{"owner":{"id":"1","since":"1"},"keys":[{"key":"@k"}]}`}},
+		"/v1/txn/status":  {{nothing, `{"id":"x"}`}},
+		"/v1/lookup":      {{nothing, `{"index":"x"}`}},
+		"/v1/now":         {{nothing, `{}`}},
 	}
 	client := c.web()
 	add := func(url string, b body) {

@@ -196,3 +196,25 @@ func TestRevocationSparesTheCallerAndTheNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []waybill.Revocation{{Serial: "ab", Name: "lost", Timestamp: first.Timestamp, Author: "root"}}, listed)
 }
+
+// W3: a watch would tell when a key is written.
+func TestLimitedCallerWatchesNoKeyOfOthers(t *testing.T) {
+	c := startCluster(t, 1)
+	limited := c.issue(team)
+	_, err := limited.db().Wait(t.Context(), []byte("secret/1"), 1)
+	require.ErrorIs(t, err, waybill.ErrPermissionDenied)
+	_, err = limited.db().Put(t.Context(), []byte("own/1"), nil)
+	require.NoError(t, err)
+	stream, err := wire.NewFeedClient(limited.dial(0)).Watch(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&wire.WatchRequest{Begin: []*wire.WatchRequest_Watch{
+		{Id: 1, Key: keys.User([]byte("own/1"))}, {Id: 2, Key: keys.User([]byte("secret/1"))}, {Id: 3, Key: keys.System("settings", nil)}, {Id: 4},
+	}}))
+	var resp *wire.WatchResponse
+	for len(resp.GetEnded()) == 0 {
+		resp, err = stream.Recv()
+		require.NoError(t, err)
+	}
+	require.Equal(t, []uint64{1}, resp.Begun)
+	require.Subset(t, resp.Ended, []uint64{2, 3, 4})
+}

@@ -155,6 +155,9 @@ func (c *goTalk) call(endless context.Context, op string, db goClient, a []strin
 	case "count":
 		rows, err := db.Count(ctx, waybill.Prefix(string(unhex(a[0]))))
 		return []any{rows}, err
+	case "wait":
+		row, err := db.Wait(endless, unhex(a[0]), waybill.Timestamp(number(a[1])))
+		return []any{row.Key, row.Value, uint64(row.Timestamp)}, err
 	case "scan":
 		return nil, c.scan(ctx, db, a)
 	case "cursor":

@@ -129,6 +129,15 @@ public final class Driver {
       case "count" -> {
         return List.of(db.count(Span.prefix(unhex(a[0]))));
       }
+      case "fingerprint" -> {
+        var sum = db.fingerprint(Span.prefix(unhex(a[0])));
+        return List.of(sum.rows(), sum.fingerprint());
+      }
+      case "history" -> db.history(unhex(a[0])).forEach(v -> say("item", List.of(v.key(), v.value(), v.timestamp())));
+      case "wait" -> {
+        var found = db.withTimeout(Duration.ofMillis(Long.parseLong(a[2]))).waitFor(unhex(a[0]), Long.parseLong(a[1]));
+        return found.isEmpty() ? List.of() : List.of(found.get().key(), found.get().value(), found.get().timestamp());
+      }
       case "scan" -> {
         Scan scan = Scan.of(new Span(unhex(a[0]), unhex(a[1])));
         scan = a[2].equals("0") ? scan : scan.limit(Integer.parseInt(a[2]));

@@ -100,6 +100,14 @@ class Talk:
                 return [row and row.value for row in await done(db.get_many(map(unhex, keys), as_of=time_of(as_of)))]
             case "count", (prefix,):
                 return [await done(db.count(waybill.Span.prefix(unhex(prefix))))]
+            case "fingerprint", (prefix,):
+                return list(await done(db.fingerprint(waybill.Span.prefix(unhex(prefix)))))
+            case "history", (key,):
+                async for version in each(db.history(unhex(key))):
+                    self.say("item", version.key, version.value, version.timestamp)
+            case "wait", (key, time, milliseconds):
+                found = await done(db.wait(unhex(key), int(time), timeout=int(milliseconds) / 1000))
+                return list(found[:3]) if found else []
             case "scan", (start, end, limit, order):
                 async for row in each(
                     db.scan(waybill.Span(unhex(start), unhex(end)), limit=int(limit) or None, reverse=order == "reverse")

@@ -6,8 +6,9 @@ import { hasCode, invalid, NoAnswer, passes, Unchecked, WaybillError } from "./e
 import { Contention, newOwner, type Locks } from "./locks.js";
 import { lookupJson, type Where } from "./lookup.js";
 import { Snapshot } from "./read.js";
-import { Attempt, type Transaction } from "./transaction.js";
+import { Attempt, deltaOf, type ReadTransaction, type Transaction } from "./transaction.js";
 import { type CallOptions, type ClientOptions, Transport } from "./transport.js";
+import { type Version, wait, type WaitOptions } from "./versions.js";
 
 export interface ReadOptions extends CallOptions {
   /** A timestamp, an RFC 3339 time, or a negative duration such as `-5m`. */
@@ -77,6 +78,30 @@ export class Client {
     return (await this.transport.ask("/v1/count", { ...Bounds.of(span).json(), ...new Snapshot(this.transport, asOf).moment }, this.transport.deadline(call))).rows as number;
   }
 
+  /** Checksums a span's keys and values, so equal data has equal fingerprints in any cluster or backup. */
+  async fingerprint(span: Span, options: ReadOptions = {}): Promise<{ rows: number; fingerprint: string }> {
+    checkFields("the options", options, "asOf", "signal");
+    const { asOf, ...call } = options;
+    checkTimes(asOf);
+    const request = { ...Bounds.of(span).json(), ...new Snapshot(this.transport, asOf).moment };
+    return (await this.transport.ask("/v1/fingerprint", request, this.transport.deadline(call))) as { rows: number; fingerprint: string };
+  }
+
+  /** Streams a key's kept versions, deletions included, newest first. */
+  async *history(key: Bytes, options: ReadOptions = {}): AsyncGenerator<Version> {
+    checkFields("the options", options, "asOf", "signal");
+    const { asOf, ...call } = options;
+    checkTimes(asOf);
+    yield* new Snapshot(this.transport, asOf).history(key, call);
+  }
+
+  /** Returns a key's first version after a time as soon as there is one, or nothing if there is none within the timeout. */
+  async wait(key: Bytes, after: Timestamp, options: WaitOptions = {}): Promise<Version | undefined> {
+    checkFields("the options", options, "timeoutMs", "unproven", "signal");
+    this.transport.deadline({ signal: options.signal }); // It checks the signal.
+    return wait(this.transport, key, after, options);
+  }
+
   /** Streams the rows of one snapshot. */
   async *scan(span: Span, options: ReadOptions & ScanOptions = {}): AsyncGenerator<Row> {
     checkFields("the options", options, "asOf", "limit", "reverse", "signal");
@@ -143,6 +168,25 @@ export class Client {
       if (!(ended instanceof WaybillError)) return ended;
       contention.lost(snapshot.at, attempt.written);
       if (!(await deadline.backOff())) throw deadline.blame(new WaybillError({ code: "unavailable", message: `the time is up, and the last run ended so: ${ended.message}` }));
+    }
+  }
+
+  /** Runs a function that only reads, on one snapshot that has every acknowledged commit. It runs again only after a stop of all nodes. */
+  async view<T>(run: (tx: ReadTransaction) => T | Promise<T>, options: CallOptions = {}): Promise<{ value: T; timestamp: Timestamp }> {
+    for (const deadline = this.transport.deadline(options); ; ) {
+      const snapshot = new Snapshot(this.transport);
+      await snapshot.fixNow(deadline);
+      const attempt = new Attempt(snapshot, deadline, undefined, true);
+      try {
+        const value = await run(attempt);
+        attempt.checkWhole();
+        return { value, timestamp: snapshot.at! };
+      } catch (error) {
+        if (!attempt.uncovered) throw error;
+        if (!(await deadline.backOff())) throw deadline.blame(new WaybillError({ code: "unavailable", message: `the time is up, and the last run ended so: ${attempt.uncovered.message}` }));
+      } finally {
+        attempt.end();
+      }
     }
   }
 
@@ -248,8 +292,7 @@ function writeJson(w: Write): Json {
     return { delete: entryJson(w.delete.key) };
   }
   checkFields("an add", w.add, "key", "delta");
-  if (typeof w.add.delta === "number" && !Number.isSafeInteger(w.add.delta)) throw invalid("a delta must be a whole number, and a bigint from 2^53 on");
-  return { add: { ...entryJson(w.add.key), delta: String(w.add.delta) } };
+  return { add: { ...entryJson(w.add.key), delta: String(deltaOf(w.add.delta)) } };
 }
 
 function resultOf(json: Json): Result {

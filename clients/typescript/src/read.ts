@@ -2,6 +2,7 @@ import { type Bounds, type Bytes, checkLimit, entryJson, type Json, type Row, ro
 import type { Deadline } from "./deadline.js";
 import { invalid, NoAnswer } from "./error.js";
 import type { CallOptions, Transport } from "./transport.js";
+import { type Version, versionOf } from "./versions.js";
 
 const maxKeyBytes = 4096;
 
@@ -94,6 +95,24 @@ export class Snapshot {
     }
   }
 
+  /** Each page has the timeout. */
+  async *history(given: Bytes, call: CallOptions): AsyncGenerator<Version> {
+    const key = entryJson(given);
+    let after: unknown;
+    do {
+      const page = await this.transport.ask("/v1/history", { ...key, ...this.moment, after }, this.transport.deadline(call));
+      this.note(page.read_timestamp, page.stamp);
+      for (const line of page.versions as Json[]) yield versionOf(key, line);
+      after = page.next;
+    } while (after);
+  }
+
+  /** Fixes the timestamp at one that shows every acknowledged commit. */
+  async fixNow(deadline: Deadline): Promise<void> {
+    const { timestamp, stamp } = await this.transport.ask("/v1/now", {}, deadline);
+    this.note(timestamp, stamp);
+  }
+
   /** Fixes the timestamp, and returns the cursor that a scan of some keys ends with. */
   async cursor(bounds: Bounds, call: CallOptions): Promise<string> {
     const deadline = this.transport.deadline(call);
@@ -113,8 +132,7 @@ export class Snapshot {
     if (this.at) {
       await this.get(from.length > 0 ? from.subarray(0, maxKeyBytes) : "\0", deadline);
     } else {
-      const { timestamp, stamp } = await this.transport.ask("/v1/now", {}, deadline);
-      this.note(timestamp, stamp);
+      await this.fixNow(deadline);
     }
   }
 }

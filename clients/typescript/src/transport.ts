@@ -20,6 +20,9 @@ const stampsHeader = "waybill-stamps";
 /** The search for the cluster knows better why it fails, so a call waits a moment for one that ends with its own time. */
 const findingSlackMs = 150;
 
+/** The time between a node's beats during a wait. */
+const waitBeatMs = 3000;
+
 /** Why a request is stopped: for its caller's reasons, or for its node's. */
 const [timeUp, silent] = [new Error("the call's time is up"), new Error("it is silent")];
 
@@ -46,6 +49,8 @@ export interface Manner {
   idSpace?: string;
   /** It is a read from whose time nothing goes on, so it may be hedged, and a follower may answer it. */
   alone?: boolean;
+  /** It is a wait, during which a node beats seldom. */
+  waits?: boolean;
 }
 
 export interface Line {
@@ -135,14 +140,14 @@ export class Transport {
   }
 
   private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: (beating: boolean) => number, manner: Manner = {}): AsyncGenerator<Line> {
-    const { idSpace, alone } = manner;
+    const { idSpace, alone, waits } = manner;
     const { signal, graceMs } = deadline;
     const body = JSON.stringify(json);
     deadline.check();
     const stop = new AbortController();
     const cancel = () => stop.abort(timeUp);
     signal?.addEventListener("abort", cancel);
-    const silenceMs = this.nodeTimeoutMs + graceMs;
+    const silenceMs = this.nodeTimeoutMs + graceMs + (waits ? waitBeatMs : 0);
     // Unlike the spaces within a stream of lines, the beats before it show no progress.
     let beating = false;
     const within = <T>(step: Promise<T>) => unlessStopped(step, stop, Math.min(silenceMs, leftMs(beating)), leftMs(beating) < silenceMs ? timeUp : silent);

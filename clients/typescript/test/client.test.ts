@@ -285,3 +285,49 @@ test("getMany and count read one snapshot", async () => {
   assert.deepEqual((await db.getMany(wanted, { asOf })).map((row) => row?.value), ["many/b", undefined, "many/a"]);
   assert.deepEqual([await db.count({ prefix: "many/" }), await db.count({ prefix: "many/" }, { asOf })], [1, 2]);
 });
+
+test("a transaction's reads see its adds, and an add alone does not conflict", async () => {
+  await db.put("sum/a", "5");
+  const { value } = await db.update(async (tx) => {
+    tx.add("sum/a", 2);
+    tx.add("sum/a", 1n);
+    tx.put("sum/b", "10");
+    tx.add("sum/b", -1);
+    tx.delete("sum/c");
+    tx.add("sum/c", 4);
+    tx.add("sum/d", 6);
+    const many = await tx.getMany(["sum/d", "sum/none", "sum/b", "sum/a"]);
+    return [(await tx.get("sum/a"))?.value, many.map((row) => row?.value), (await tx.scan({ prefix: "sum/" }, { limit: 3 })).map((row) => row.value)];
+  });
+  assert.deepEqual(value, ["8", ["6", undefined, "9", "8"], ["8", "9", "4"]]);
+  let runs = 0;
+  await db.update(async (tx) => {
+    await tx.get("sum/b");
+    tx.add("sum/a", 1);
+    if (runs++ === 0) await db.put("sum/a", "100");
+  });
+  assert.deepEqual([runs, (await db.getMany(["sum/a", "sum/b", "sum/c", "sum/d"])).map((row) => row?.value)], [1, ["101", "9", "4", "6"]]);
+  await assert.rejects(db.update((tx) => (tx.put("sum/e", "text"), tx.add("sum/e", 1))), { code: "invalid" });
+  await assert.rejects(db.update((tx) => tx.add("sum/e", 2n ** 63n)), { code: "invalid" });
+});
+
+test("a transaction runs again if any of many keys that it has read changes", async () => {
+  let runs = 0;
+  const { value } = await db.update(async (tx) => {
+    const rows = await tx.getMany(["many/a", "many/b"]);
+    if (++runs < 3) await db.put("many/b", String(runs));
+    tx.put("many/a", "written");
+    return rows[1]?.value;
+  });
+  assert.deepEqual([runs, value], [3, "2"]);
+});
+
+test("a view reads one snapshot, and cannot write", async () => {
+  await db.put("view/a", "before");
+  const { value } = await db.view(async (tx) => {
+    await db.put("view/a", "after");
+    return [(await tx.get("view/a"))?.value, (await tx.getMany(["view/a"]))[0]?.value, (await tx.scan({ prefix: "view/" }))[0]?.value];
+  });
+  assert.deepEqual(value, ["before", "before", "before"]);
+  await assert.rejects(db.view((tx) => (tx as Transaction).put("view/a", "never")), { code: "invalid" });
+});

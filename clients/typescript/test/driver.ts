@@ -1,7 +1,7 @@
 // Makes the calls that the scenes in test/clients ask for.
 import { setMaxListeners } from "node:events";
 import { createInterface } from "node:readline";
-import { Client, type Transaction, WaybillError } from "../src/index.js";
+import { Client, type Transaction, type Version, WaybillError } from "../src/index.js";
 
 const clients = new Map<string, Client>();
 const talks = new Map<string, Talk>();
@@ -107,8 +107,20 @@ class Talk {
         return [outcome.state, outcome.state === "committed" ? outcome.timestamp : 0];
       }
       case "update":
-      case "view":
         return [(await db.update((tx) => this.run(tx), { signal })).timestamp];
+      case "view":
+        return [(await db.view((tx) => this.run(tx as Transaction), { signal })).timestamp];
+      case "fingerprint": {
+        const { rows, fingerprint } = await db.fingerprint({ prefix: unhex(a[0]) });
+        return [rows, fingerprint];
+      }
+      case "history":
+        for await (const version of db.history(unhex(a[0]))) this.say("item", ...wordsOf(version));
+        return [];
+      case "wait": {
+        const version = await db.wait(unhex(a[0]), a[1]!, { timeoutMs: +a[2]!, signal });
+        return version ? wordsOf(version) : [];
+      }
       case "time":
         return measure(db, a[0] === "get", unhex(a[1]).toString(), +a[2]!, +a[3]!, +a[4]!);
     }
@@ -137,6 +149,10 @@ class Talk {
     else if (op === "stray") readAndWrite(tx, `${unhex(key)}`, 1).catch(() => {});
     else throw thrown;
   }
+}
+
+function wordsOf({ row, deleted, timestamp }: Version): unknown[] {
+  return [row.keyBytes, deleted ? undefined : row.valueBytes, timestamp];
 }
 
 async function readAndWrite(tx: Transaction, prefix: string, rows: number): Promise<void> {

@@ -45,6 +45,9 @@
 // commit, a further page, a feed or an import if it lies before the run began, or if another cluster may have given it.
 // A link records both for the chain's feeds.
 //
+// Waiting. A wait reads one key's period as a feed does, so its answer rests on F1, F2 and S11 alone. A watch at the key's holder only
+// says when to read again. It is set before the read, and the read is at the holder's present, so each write is seen by the one or ends the other.
+//
 // Catching up (F6). A feed that is behind the history checks its cursor before it says so. A link notes the period
 // before a recovery of its ranges, or all of its own if it starts a chain after a loss, and a chain gives no changes
 // since a time in that. A chain's cursors keep the proof of the one that their feed began at.

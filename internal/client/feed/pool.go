@@ -36,6 +36,9 @@ const (
 // The pool may also hand back nothing, for any reason, and the follower then reads that period by itself. So
 // every error, and every wait for a range, stays with the followers that it concerns.
 type Pool struct {
+	// Waits is for the program's waits for single keys, which take no part in the rounds.
+	Waits Waits
+
 	followers atomic.Int64
 	// askingNow is the call for the present that is under way, and askedNow counts those that have begun.
 	askingNow singleflight.Group

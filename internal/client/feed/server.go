@@ -23,6 +23,10 @@ type Server struct {
 	// Find returns the keys of a span that the store serves, that have no version in (since, until], and
 	// that now count as read at until.
 	Find func(ctx context.Context, s span.Span, since, until hlc.Timestamp) span.Set
+	// WatchKey calls ended, which must not block, once a key may have changed. It returns nil if the store does not serve the key.
+	WatchKey func(key []byte, ended func()) (cancel func())
+	// Serving fails while the store may serve no keys.
+	Serving func() error
 	// Incarnation names this run of the store. Admitted reports whether some range counts on it, and Lacks whether its disk has lost a position.
 	Incarnation func() uint64
 	Admitted    func() bool

@@ -221,15 +221,11 @@ func (db *DB) doReads(ctx context.Context, reads []*wire.Request) ([]*wire.Respo
 // History yields a key's kept versions up to at, deletions included, newest first.
 func (db *DB) History(ctx context.Context, key []byte, at hlc.Timestamp) iter.Seq2[*wire.Row, error] {
 	return func(yield func(*wire.Row, error) bool) {
-		if err := checkKey(key); err != nil {
-			yield(nil, err)
-			return
-		}
 		for ctx, next := ctx, (&wire.History{Timestamp: at}); next != nil; {
 			var resp *wire.Response
 			var err error
 			ctx, err = db.router.InOneRun(ctx, func(ctx context.Context) (err error) {
-				resp, err = db.page(ctx, &wire.Request{Key: key, History: next, Begun: next.Below != 0})
+				resp, err = db.HistoryPage(ctx, key, next)
 				return err
 			})
 			if err != nil {
@@ -249,3 +245,14 @@ func (db *DB) History(ctx context.Context, key []byte, at hlc.Timestamp) iter.Se
 		}
 	}
 }
+
+// HistoryPage reads one page of a key's history. Its rows have no keys.
+func (db *DB) HistoryPage(ctx context.Context, key []byte, page *wire.History) (*wire.Response, error) {
+	if err := checkKey(key); err != nil {
+		return nil, err
+	}
+	return db.page(ctx, &wire.Request{Key: key, History: page, Begun: page.Below != 0})
+}
+
+// CheckKey refuses a tagged key that no row can have.
+func CheckKey(key []byte) error { return checkKey(key) }

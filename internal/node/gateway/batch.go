@@ -173,7 +173,8 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 
 // permit checks a call's shape, and its caller's right to make it.
 func (b *batchStream) permit(call *api.Call) error {
-	if given(call.Get != nil, call.Scan != nil, call.Lookup != nil, call.Count != nil, call.Txn != nil, call.Status != nil, call.Now != nil, call.Cursor != nil, call.Step != nil) != 1 {
+	if given(call.Get != nil, call.Scan != nil, call.Lookup != nil, call.Count != nil, call.Fingerprint != nil, call.History != nil, call.Wait != nil,
+		call.Txn != nil, call.Status != nil, call.Now != nil, call.Cursor != nil, call.Step != nil) != 1 {
 		return api.Errorf(api.Code_INVALID, "a call needs exactly one request that this node knows")
 	}
 	if step := call.Step; call.Txn != nil || call.Status != nil || step != nil && step.Transaction == 0 && !step.ReadOnly {
@@ -207,8 +208,13 @@ func (b *batchStream) start(call *api.Call, m *message, wait time.Duration) {
 		defer cancel()
 		sitOut(ctx, wait) // If ctx has ended, the call fails with that.
 		h := holding{service: b.service}
+		if call.Wait != nil { // It may last for hours, so it does not keep its message's budget.
+			m.done()
+		}
 		answer, err := h.call(ctx, call)
-		m.done()
+		if call.Wait == nil {
+			m.done()
+		}
 		b.answer(call, &h, answer, err)
 	})
 }

@@ -45,6 +45,15 @@ func (h *holding) callOnce(ctx context.Context, call *api.Call) (*api.Answer, er
 	case call.Count != nil:
 		rows, stamp, err := h.count(ctx, call.Count)
 		return &api.Answer{Count: rows, Stamp: stamp}, err
+	case call.Fingerprint != nil:
+		resp, stamp, err := h.fingerprint(ctx, call.Fingerprint)
+		return &api.Answer{Fingerprint: resp, Stamp: stamp}, err
+	case call.History != nil:
+		resp, err := h.history(ctx, call.History)
+		return &api.Answer{History: resp, Stamp: resp.GetStamp()}, err
+	case call.Wait != nil:
+		resp, err := h.wait(ctx, call.Wait)
+		return &api.Answer{Wait: resp}, err
 	case call.Txn != nil:
 		resp, err := h.txn(ctx, call.Txn)
 		return &api.Answer{Txn: resp}, err
@@ -129,6 +138,10 @@ func firstKey(call *api.Call) []byte {
 		return call.Get.Key
 	case call.Scan != nil:
 		return call.Scan.Span.GetFrom()
+	case call.History != nil:
+		return call.History.Key
+	case call.Wait != nil:
+		return call.Wait.Key
 	case len(step.GetKeys()) > 0:
 		return step.Keys[0]
 	case step.GetScan() != nil:

@@ -68,6 +68,8 @@ type beatingWriter struct {
 	http.ResponseWriter
 	// header is the handler's, since a beat may be sending the real one.
 	header http.Header
+	// every is the time between the beats after the first.
+	every time.Duration
 
 	mu             sync.Mutex
 	timer          *time.Timer
@@ -75,12 +77,16 @@ type beatingWriter struct {
 }
 
 func (s *service) beating(next http.HandlerFunc) http.HandlerFunc {
+	return s.beatingEvery(beatEvery, next)
+}
+
+func (s *service) beatingEvery(every time.Duration, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(beatsHeader) == "" {
 			next(w, r)
 			return
 		}
-		b := &beatingWriter{ResponseWriter: w, header: http.Header{}}
+		b := &beatingWriter{ResponseWriter: w, header: http.Header{}, every: every}
 		b.mu.Lock()
 		b.timer = time.AfterFunc(beatEvery, func() { b.beat(s.cutOff()) })
 		b.mu.Unlock()
@@ -96,7 +102,7 @@ func (b *beatingWriter) beat(skip bool) {
 	if b.halted {
 		return
 	}
-	defer b.timer.Reset(beatEvery)
+	defer b.timer.Reset(b.every)
 	if skip {
 		return
 	}

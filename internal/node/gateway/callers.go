@@ -30,7 +30,7 @@ func (s *service) workOf(req proto.Message) (_ admission.Work, charged bool) {
 		return admission.Work{Rows: len(r.Keys), Begun: s.inTxn(r.AsOf)}, true
 	case *api.ScanRequest:
 		return admission.Work{Begun: !goesOnAtLength(r) && (goesOn(r) || s.inTxn(r.AsOf))}, true
-	case *api.CountRequest:
+	case *api.CountRequest, *api.HistoryRequest, *api.WaitRequest:
 		return admission.Work{}, true
 	case *api.LookupRequest:
 		return admission.Work{Begun: s.inTxn(r.AsOf)}, true
@@ -44,7 +44,7 @@ func (s *service) workOf(req proto.Message) (_ admission.Work, charged bool) {
 		if step := r.Step; step != nil {
 			return admission.Work{Rows: len(step.Keys) + len(step.Writes), Begun: step.Transaction != 0}, !step.Abandon
 		}
-		for _, inner := range [...]proto.Message{r.Get, r.Scan, r.Count, r.Lookup, r.Txn} {
+		for _, inner := range [...]proto.Message{r.Get, r.Scan, r.Count, r.Fingerprint, r.History, r.Wait, r.Lookup, r.Txn} {
 			if inner.ProtoReflect().IsValid() {
 				work, _ := s.workOf(inner)
 				work.Hedge = r.Hedge && r.Txn == nil

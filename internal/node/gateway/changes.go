@@ -74,9 +74,7 @@ func (s *service) sendChanges(ctx context.Context, req *api.ChangesRequest, send
 			resp.Resolving = batch.Resolving
 		}
 		for _, v := range batch.Versions {
-			resp.Versions = append(resp.Versions, &api.Version{
-				Key: keys.Bare(v.Key), Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted, Import: v.Import, Author: string(v.Author),
-			})
+			resp.Versions = append(resp.Versions, feed.PublicVersion(v))
 		}
 		if err := out.send(resp); err != nil {
 			return err

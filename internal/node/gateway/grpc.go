@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/network/rpc"
@@ -35,6 +36,7 @@ type service struct {
 	budget *admission.Controller
 	feeds  feedPlaces
 	scans  scanTurns
+	waits  feed.Waits
 	// sampler may be nil.
 	sampler Sampler
 

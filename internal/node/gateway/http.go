@@ -24,6 +24,9 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 	mux := http.NewServeMux()
 	mux.Handle("/v1/get", s.beating(s.post((*holding).httpGet, maxBodyBytes)))
 	mux.Handle("/v1/count", s.beating(s.post((*holding).httpCount, briefBytes)))
+	mux.Handle("/v1/fingerprint", s.beating(s.post((*holding).httpFingerprint, briefBytes)))
+	mux.Handle("/v1/history", s.beating(s.post((*holding).httpHistory, briefBytes)))
+	mux.Handle("/v1/wait", s.beatingEvery(waitBeatEvery, s.post((*holding).httpWait, briefBytes)))
 	mux.Handle("/v1/scan", s.beating(s.post((*holding).httpScan, briefBytes)))
 	mux.Handle("/v1/lookup", s.beating(s.post((*holding).httpLookup, maxBodyBytes)))
 	mux.Handle("/v1/changes", s.post((*holding).httpChanges, briefBytes))
@@ -34,7 +37,8 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		// Not not_found, which a client would take for an absent key.
 		reply(w, http.StatusBadRequest, apijson.Error(api.Errorf(api.Code_INVALID,
-			"there is no %.80q; use /v1/get, /v1/scan, /v1/lookup, /v1/count, /v1/changes, /v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
+			"there is no %.80q; use /v1/get, /v1/scan, /v1/lookup, /v1/count, /v1/fingerprint, /v1/history, /v1/wait, /v1/changes, "+
+				"/v1/txn, /v1/lock, /v1/txn/status or /v1/now", r.URL.Path)))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Waybill-Stamps", "1") // A node before protocol 7 refuses a request that has one.

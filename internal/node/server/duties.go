@@ -67,7 +67,7 @@ func (n *Node) checkServing(ctx context.Context, method string) error {
 	}
 	switch inc := n.current(); {
 	case inc == nil:
-	case method == wire.Feed_Idle_FullMethodName:
+	case method == wire.Feed_Idle_FullMethodName, method == wire.Feed_Watch_FullMethodName:
 		return inc.may(serving.HoldKeys)
 	case method == api.Jobs_GetJob_FullMethodName || isPublic(service) && !slices.Contains(operatorServices, service):
 		return inc.mayOnceStarted(ctx, serving.TakeClients)

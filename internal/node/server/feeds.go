@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/cluster/lineage"
+	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
 // serveFeeds answers what change feeds ask of a store. storeDir is the directory of its files.
@@ -14,6 +15,7 @@ func (inc *incarnation) serveFeeds(storeDir string) {
 	wire.RegisterFeedServer(inc.server, &feed.Server{
 		Find: inc.store.Idle, Incarnation: inc.liveness.Incarnation, Admitted: inc.store.Admitted, Lacks: inc.liveness.Lacks,
 		Recorded: inc.lineages().Judge, Run: inc.members.Run,
+		WatchKey: inc.store.WatchKey, Serving: func() error { return inc.may(serving.HoldKeys) },
 	})
 	inc.background(inc.lineages().Record, func(ctx context.Context) { inc.dropFeedRecords(ctx, storeDir) })
 }

@@ -14,7 +14,9 @@ import (
 )
 
 func readCommands(a *app) []*cobra.Command {
-	return []*cobra.Command{getCommand(a), scanCommand(a), countCommand(a), historyCommand(a), changesCommand(a), fingerprintCommand(a), nowCommand(a), indexCommand(a)}
+	return []*cobra.Command{
+		getCommand(a), scanCommand(a), countCommand(a), historyCommand(a), waitCommand(a), changesCommand(a), fingerprintCommand(a), nowCommand(a), indexCommand(a),
+	}
 }
 
 func getCommand(a *app) *cobra.Command {

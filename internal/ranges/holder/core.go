@@ -28,6 +28,7 @@ type core struct {
 	// newest is at or above every stored version, and unlike written does not rise when the lease moves.
 	newest  hlc.Timestamp
 	parking parking
+	watches watches
 
 	term uint64
 	// records is the replica's.
@@ -93,6 +94,7 @@ func (h *core) stop() {
 	h.stopped = true
 	h.version.Add(1)
 	h.txns.Clear()
+	h.watches.endAll()
 }
 
 func (h *core) propose(p *proposal) verdict { return h.proposeAs(p, p.command) }
@@ -107,6 +109,7 @@ func (h *core) proposeAs(p *proposal, cmd *command.Command) verdict {
 	h.written = max(h.written, cmd.Timestamp)
 	if cmd.AddsVersions() {
 		h.newest = max(h.newest, cmd.Timestamp)
+		h.watches.endFor(cmd.Writes)
 	}
 	// Other requests wait for a contended key's write and a pause.
 	if h.txns.Locks.Contended() || h.pause != nil {

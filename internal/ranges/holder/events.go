@@ -112,6 +112,7 @@ func (h *Holder) changed(cmd *command.Command, quorum lease.Quorum) (err error) 
 	c.open(cmd.State, quorum)
 	c.births.AddAll(cmd.State.Born)
 	c.version.Add(1)
+	c.watches.endAll()
 	c.txns.Intents.Remove(func(in *txn.Intent) bool { return in.Part != nil && !in.Within(bounds) })
 	return err
 }

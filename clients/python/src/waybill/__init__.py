@@ -2,8 +2,9 @@
 
 from waybill._async import AsyncClient, AsyncTransaction
 from waybill._blocking import Client, Transaction
-from waybill._data import Absent, Add, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Version
+from waybill._data import Absent, Add, Committed, Delete, Equals, Fingerprint, Outcome, Put, Result, ResumePoint, Row, Span, Version
 from waybill._errors import Code, WaybillError
+from waybill._keys import key_of, keys_under, parts_of
 from waybill._lookup import Where
 
 __all__ = [
@@ -16,6 +17,7 @@ __all__ = [
     "Committed",
     "Delete",
     "Equals",
+    "Fingerprint",
     "Outcome",
     "Put",
     "Result",
@@ -26,4 +28,7 @@ __all__ = [
     "Version",
     "WaybillError",
     "Where",
+    "key_of",
+    "keys_under",
+    "parts_of",
 ]

@@ -6,10 +6,26 @@ import sys
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from typing import Self, TypeVar
 
-from waybill import _feed
+from waybill import _feed, _versions
 from waybill._base import BaseClient, BaseTransaction
 from waybill._calls import to_keys
-from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
+from waybill._data import (
+    Absent,
+    Add,
+    Bytes,
+    Committed,
+    Delete,
+    Equals,
+    Fingerprint,
+    Outcome,
+    Put,
+    Result,
+    ResumePoint,
+    Row,
+    Span,
+    Time,
+    Version,
+)
 from waybill._lookup import Where, lookup_pages
 from waybill._transaction import Run, transact
 from waybill._waiting import OnLoop
@@ -87,6 +103,21 @@ class AsyncClient(BaseClient):
     async def count(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> int:
         """Counts a span's rows on the nodes."""
         return await self._calls.count(span, as_of, timeout)
+
+    async def fingerprint(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> Fingerprint:
+        """Checksums a span's keys and values."""
+        return await _versions.fingerprint(self._calls, span, as_of, timeout)
+
+    async def history(self, key: Bytes, *, as_of: Time | None = None, timeout: float | None = None) -> AsyncGenerator[Version, None]:
+        """Yields a key's kept versions, deletions included, newest first."""
+        async with contextlib.aclosing(_versions.history_pages(self._calls, key, as_of, timeout)) as pages:
+            async for page in pages:
+                for version in page:
+                    yield version
+
+    async def wait(self, key: Bytes, after: Time, *, unproven: bool = False, timeout: float | None = None) -> Version | None:
+        """Returns a key's first version after a time as soon as there is one, or None if there is none within the timeout."""
+        return await _versions.wait(self._calls, key, after, unproven, timeout)
 
     async def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> ResumePoint:
         """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""

@@ -5,10 +5,26 @@ import threading
 from collections.abc import Callable, Generator, Iterable
 from typing import Self, TypeVar
 
-from waybill import _feed
+from waybill import _feed, _versions
 from waybill._base import BaseClient, BaseTransaction
 from waybill._calls import to_keys
-from waybill._data import Absent, Add, Bytes, Committed, Delete, Equals, Outcome, Put, Result, ResumePoint, Row, Span, Time, Version
+from waybill._data import (
+    Absent,
+    Add,
+    Bytes,
+    Committed,
+    Delete,
+    Equals,
+    Fingerprint,
+    Outcome,
+    Put,
+    Result,
+    ResumePoint,
+    Row,
+    Span,
+    Time,
+    Version,
+)
 from waybill._lookup import Where, lookup_pages
 from waybill._transaction import Run, transact
 from waybill._waiting import Blocking, finish, finish_each
@@ -82,6 +98,20 @@ class Client(BaseClient):
     def count(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> int:
         """Counts a span's rows on the nodes."""
         return finish(self._calls.count(span, as_of, timeout))
+
+    def fingerprint(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> Fingerprint:
+        """Checksums a span's keys and values."""
+        return finish(_versions.fingerprint(self._calls, span, as_of, timeout))
+
+    def history(self, key: Bytes, *, as_of: Time | None = None, timeout: float | None = None) -> Generator[Version, None, None]:
+        """Yields a key's kept versions, deletions included, newest first."""
+        with contextlib.closing(finish_each(_versions.history_pages(self._calls, key, as_of, timeout))) as pages:
+            for page in pages:
+                yield from page
+
+    def wait(self, key: Bytes, after: Time, *, unproven: bool = False, timeout: float | None = None) -> Version | None:
+        """Returns a key's first version after a time as soon as there is one, or None if there is none within the timeout."""
+        return finish(_versions.wait(self._calls, key, after, unproven, timeout))
 
     def cursor(self, span: Span, *, as_of: Time | None = None, timeout: float | None = None) -> ResumePoint:
         """Returns where a span's changes go on after its `resolved` time. Scan as of that time afterwards, and not before."""

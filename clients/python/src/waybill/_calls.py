@@ -104,17 +104,17 @@ class Calls:
                 if not passes(error) or not await deadline.back_off():
                     raise
 
-    def _moment(self, as_of: data.Time | None) -> dict[str, Any]:
+    def moment(self, as_of: data.Time | None) -> dict[str, Any]:
         """Returns the fields by which a read names its time."""
         timestamp = data.to_timestamp(as_of)
         return {"as_of": timestamp, "stamp": self.stamps.of(timestamp)}
 
     async def get(self, key: data.Bytes, as_of: data.Time | None, timeout: float | None) -> data.Row | None:
-        request = kv_pb2.GetRequest(key=data.to_bytes(key), **self._moment(as_of))
+        request = kv_pb2.GetRequest(key=data.to_bytes(key), **self.moment(as_of))
         return data.row_of((await self.ask(self.deadline(timeout), request.key, get=request)).rows[0])
 
     async def get_many(self, keys: Iterable[data.Bytes], as_of: data.Time | None, timeout: float | None) -> list[data.Row | None]:
-        request = kv_pb2.GetRequest(keys=to_keys(keys), **self._moment(as_of))
+        request = kv_pb2.GetRequest(keys=to_keys(keys), **self.moment(as_of))
         if not request.keys:
             return []
         return [data.row_of(row) for row in (await self.ask(self.deadline(timeout), request.keys[0], get=request)).rows]
@@ -124,7 +124,7 @@ class Calls:
     ) -> AsyncGenerator[list[data.Row], None]:
         """No node keeps anything between two pages, so each may come from any."""
         request = data.to_scan(span, limit, reverse)
-        request.MergeFrom(kv_pb2.ScanRequest(**self._moment(as_of)))
+        request.MergeFrom(kv_pb2.ScanRequest(**self.moment(as_of)))
         request.of_present = not request.as_of
         more = True
         while more:
@@ -133,11 +133,11 @@ class Calls:
             yield [data.Row(row.key, row.value, row.timestamp) for row in answer.rows]
 
     async def count(self, span: data.Span, as_of: data.Time | None, timeout: float | None) -> int:
-        request = kv_pb2.CountRequest(span=data.to_span(span), **self._moment(as_of))
+        request = kv_pb2.CountRequest(span=data.to_span(span), **self.moment(as_of))
         return (await self.ask(self.deadline(timeout), count=request)).count
 
     async def cursor(self, span: data.Span, as_of: data.Time | None, deadline: Deadline) -> data.ResumePoint:
-        request = batch_pb2.CursorRequest(span=data.to_span(span), **self._moment(as_of))
+        request = batch_pb2.CursorRequest(span=data.to_span(span), **self.moment(as_of))
         answer = await self.ask(deadline, cursor=request)
         return data.ResumePoint(answer.cursor, answer.timestamp)
 

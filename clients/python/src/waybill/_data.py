@@ -109,6 +109,13 @@ class Version(NamedTuple):
     author: str
 
 
+class Fingerprint(NamedTuple):
+    """A checksum of keys and values alone, so equal data has equal fingerprints in any cluster or backup."""
+
+    rows: int
+    fingerprint: str
+
+
 class ResumePoint(NamedTuple):
     """Where a feed can go on. Unless `resolved` is zero, every version up to that time has been given."""
 
@@ -177,3 +184,7 @@ def to_write(write: Put | Delete | Add) -> kv_pb2.TxnRequest.Write:
 
 def row_of(row: kv_pb2.KeyValue) -> Row | None:
     return None if row.absent else Row(row.key, row.value, row.timestamp)
+
+
+def version_of(key: bytes, version: kv_pb2.Version) -> Version:
+    return Version(key, None if version.deleted else version.value, version.timestamp, getattr(version, "import"), version.author)

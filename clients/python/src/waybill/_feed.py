@@ -54,15 +54,7 @@ class _Position:
         for version in response.versions:
             self._read.add(version)
             if self._read is self._given:
-                news.append(
-                    data.Version(
-                        version.key,
-                        None if version.deleted else version.value,
-                        version.timestamp,
-                        getattr(version, "import"),
-                        version.author,
-                    )
-                )
+                news.append(data.version_of(version.key, version))
             elif self._read.count == self._given.count:
                 self._check(self._read.hash.digest() == self._given.hash.digest())
                 self._read = self._given

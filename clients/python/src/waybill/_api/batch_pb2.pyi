@@ -8,12 +8,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Answer(_message.Message):
-    __slots__ = ["again", "count", "cursor", "error", "hint", "id", "lookup", "rest", "rows", "stamp", "status", "timestamp", "txn", "txn_id"]
+    __slots__ = ["again", "count", "cursor", "error", "fingerprint", "hint", "history", "id", "lookup", "rest", "rows", "stamp", "status", "timestamp", "txn", "txn_id", "wait"]
     AGAIN_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
     HINT_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LOOKUP_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
@@ -23,11 +25,14 @@ class Answer(_message.Message):
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     TXN_ID_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
     again: bool
     count: int
     cursor: str
     error: _error_pb2.Error
+    fingerprint: _kv_pb2.FingerprintResponse
     hint: Hint
+    history: _kv_pb2.HistoryResponse
     id: int
     lookup: _kv_pb2.LookupResponse
     rest: _kv_pb2.KeySpan
@@ -37,7 +42,8 @@ class Answer(_message.Message):
     timestamp: int
     txn: _kv_pb2.TxnResponse
     txn_id: str
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ..., stamp: _Optional[str] = ..., lookup: _Optional[_Union[_kv_pb2.LookupResponse, _Mapping]] = ...) -> None: ...
+    wait: _kv_pb2.WaitResponse
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ..., stamp: _Optional[str] = ..., lookup: _Optional[_Union[_kv_pb2.LookupResponse, _Mapping]] = ..., history: _Optional[_Union[_kv_pb2.HistoryResponse, _Mapping]] = ..., wait: _Optional[_Union[_kv_pb2.WaitResponse, _Mapping]] = ..., fingerprint: _Optional[_Union[_kv_pb2.FingerprintResponse, _Mapping]] = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ["answers", "beat", "cluster", "given_up", "id_space", "last_piece", "node", "piece", "stamps"]
@@ -76,12 +82,14 @@ class Beat(_message.Message):
     def __init__(self, last_call: _Optional[int] = ..., receiving: bool = ..., cut_off: bool = ..., retired: bool = ..., transactions: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ["count", "cursor", "get", "hedge", "hint", "id", "lookup", "now", "scan", "status", "step", "timeout_ms", "txn"]
+    __slots__ = ["count", "cursor", "fingerprint", "get", "hedge", "hint", "history", "id", "lookup", "now", "scan", "status", "step", "timeout_ms", "txn", "wait"]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     HEDGE_FIELD_NUMBER: _ClassVar[int]
     HINT_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LOOKUP_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
@@ -90,11 +98,14 @@ class Call(_message.Message):
     STEP_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
     count: _kv_pb2.CountRequest
     cursor: CursorRequest
+    fingerprint: _kv_pb2.CountRequest
     get: _kv_pb2.GetRequest
     hedge: bool
     hint: bool
+    history: _kv_pb2.HistoryRequest
     id: int
     lookup: _kv_pb2.LookupRequest
     now: _kv_pb2.NowRequest
@@ -103,7 +114,8 @@ class Call(_message.Message):
     step: Step
     timeout_ms: int
     txn: _kv_pb2.TxnRequest
-    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., hint: bool = ..., hedge: bool = ..., get: _Optional[_Union[_kv_pb2.GetRequest, _Mapping]] = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., count: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ..., txn: _Optional[_Union[_kv_pb2.TxnRequest, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusRequest, _Mapping]] = ..., now: _Optional[_Union[_kv_pb2.NowRequest, _Mapping]] = ..., cursor: _Optional[_Union[CursorRequest, _Mapping]] = ..., step: _Optional[_Union[Step, _Mapping]] = ..., lookup: _Optional[_Union[_kv_pb2.LookupRequest, _Mapping]] = ...) -> None: ...
+    wait: _kv_pb2.WaitRequest
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., hint: bool = ..., hedge: bool = ..., get: _Optional[_Union[_kv_pb2.GetRequest, _Mapping]] = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., count: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ..., txn: _Optional[_Union[_kv_pb2.TxnRequest, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusRequest, _Mapping]] = ..., now: _Optional[_Union[_kv_pb2.NowRequest, _Mapping]] = ..., cursor: _Optional[_Union[CursorRequest, _Mapping]] = ..., step: _Optional[_Union[Step, _Mapping]] = ..., lookup: _Optional[_Union[_kv_pb2.LookupRequest, _Mapping]] = ..., history: _Optional[_Union[_kv_pb2.HistoryRequest, _Mapping]] = ..., wait: _Optional[_Union[_kv_pb2.WaitRequest, _Mapping]] = ..., fingerprint: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ...) -> None: ...
 
 class Calls(_message.Message):
     __slots__ = ["calls"]

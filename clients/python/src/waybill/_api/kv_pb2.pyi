@@ -60,6 +60,14 @@ class CountResponse(_message.Message):
     rows: int
     def __init__(self, rows: _Optional[int] = ...) -> None: ...
 
+class FingerprintResponse(_message.Message):
+    __slots__ = ["fingerprint", "rows"]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    fingerprint: str
+    rows: int
+    def __init__(self, rows: _Optional[int] = ..., fingerprint: _Optional[str] = ...) -> None: ...
+
 class GetRequest(_message.Message):
     __slots__ = ["as_of", "key", "keys", "stamp"]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
@@ -83,6 +91,30 @@ class GetResponse(_message.Message):
     rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
     stamp: str
     def __init__(self, row: _Optional[_Union[KeyValue, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., stamp: _Optional[str] = ...) -> None: ...
+
+class HistoryRequest(_message.Message):
+    __slots__ = ["after", "as_of", "key", "stamp"]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    after: int
+    as_of: int
+    key: bytes
+    stamp: str
+    def __init__(self, key: _Optional[bytes] = ..., as_of: _Optional[int] = ..., stamp: _Optional[str] = ..., after: _Optional[int] = ...) -> None: ...
+
+class HistoryResponse(_message.Message):
+    __slots__ = ["next", "read_timestamp", "stamp", "versions"]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    next: int
+    read_timestamp: int
+    stamp: str
+    versions: _containers.RepeatedCompositeFieldContainer[Version]
+    def __init__(self, versions: _Optional[_Iterable[_Union[Version, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., stamp: _Optional[str] = ..., next: _Optional[int] = ...) -> None: ...
 
 class KeySpan(_message.Message):
     __slots__ = ["to"]
@@ -328,3 +360,23 @@ class Version(_message.Message):
     timestamp: int
     value: bytes
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted: bool = ..., author: _Optional[str] = ..., **kwargs) -> None: ...
+
+class WaitRequest(_message.Message):
+    __slots__ = ["after", "key", "relative", "stamp", "unproven"]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    RELATIVE_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    UNPROVEN_FIELD_NUMBER: _ClassVar[int]
+    after: int
+    key: bytes
+    relative: bool
+    stamp: str
+    unproven: bool
+    def __init__(self, key: _Optional[bytes] = ..., after: _Optional[int] = ..., stamp: _Optional[str] = ..., unproven: bool = ..., relative: bool = ...) -> None: ...
+
+class WaitResponse(_message.Message):
+    __slots__ = ["version"]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    version: Version
+    def __init__(self, version: _Optional[_Union[Version, _Mapping]] = ...) -> None: ...

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,6 +25,8 @@ import waybill.v1.Kv;
 public final class Client extends Reader implements AutoCloseable {
   /** Every other copy of a request under the same ID gets these answers too, so they end any doubt. */
   private static final Set<Code> OUTCOMES = Set.of(Code.CONFLICT, Code.CONDITION_FAILED, Code.ID_REUSED, Code.ABORTED);
+  /** A node ends a wait so long before its call's time is up. */
+  private static final Duration WAIT_MARGIN = Duration.ofSeconds(1);
 
   private Client(Nodes nodes, Duration timeout) {
     super(nodes, timeout, 0);
@@ -101,6 +104,31 @@ public final class Client extends Reader implements AutoCloseable {
   public Stream<Change> changes(Changes wanted) {
     var feed = new Feed(this, wanted.request);
     return StreamSupport.stream(feed, false).onClose(feed::close);
+  }
+
+  /** Returns a key's first version after a time as soon as there is one, or nothing if there is none within the client's timeout. */
+  public Optional<Change.Version> waitFor(Bytes key, long after) {
+    return waitFor(Kv.WaitRequest.newBuilder().setKey(key.data).setAfter(checked(after)).setStamp(nodes.stamps.of(after)));
+  }
+
+  public Optional<Change.Version> waitFor(String key, long after) {
+    return waitFor(Bytes.of(key), after);
+  }
+
+  private Optional<Change.Version> waitFor(Kv.WaitRequest.Builder request) {
+    var deadline = new Deadline(timeout.plus(WAIT_MARGIN), nodes.nodeTimeout);
+    do { // The time may be too long for one call.
+      var answer = nodes.ask(deadline, request.getKey(), Call.newBuilder().setWait(request), request.getStamp()).getWait();
+      if (answer.hasVersion()) {
+        return Optional.of(Change.Version.of(request.getKey(), answer.getVersion()));
+      }
+    } while (deadline.left() >= 2 * WAIT_MARGIN.toNanos());
+    return Optional.empty();
+  }
+
+  /** Is {@code waitFor} with a time that may lie before a stop of all nodes, though writes may have been lost there. */
+  public Optional<Change.Version> waitForUnproven(Bytes key, long after) {
+    return waitFor(Kv.WaitRequest.newBuilder().setKey(key.data).setAfter(checked(after)).setUnproven(true));
   }
 
   /** Returns the commit's timestamp. */

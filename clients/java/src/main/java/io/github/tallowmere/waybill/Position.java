@@ -3,7 +3,6 @@ package io.github.tallowmere.waybill;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.zip.CRC32C;
 import waybill.v1.Kv;
 
@@ -48,8 +47,7 @@ final class Position {
     for (Kv.Version v : response.getVersionsList()) {
       read.add(v);
       if (read == given) {
-        Optional<Bytes> value = v.getDeleted() ? Optional.empty() : Optional.of(new Bytes(v.getValue()));
-        news.add(new Change.Version(new Bytes(v.getKey()), value, v.getTimestamp(), v.getImport(), v.getAuthor()));
+        news.add(Change.Version.of(v.getKey(), v));
       } else if (read.count == given.count) {
         check(read.checksum.getValue() == given.checksum.getValue());
         read = given;

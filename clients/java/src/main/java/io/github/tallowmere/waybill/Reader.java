@@ -126,6 +126,35 @@ public class Reader {
     return ask(snapshot(), null, s -> Call.newBuilder().setCount(request.setStamp(s))).getCount();
   }
 
+  /** Checksums a span's keys and values. */
+  public final Fingerprint fingerprint(Span span) {
+    var request = Kv.CountRequest.newBuilder().setSpan(span.message()).setAsOf(asOf);
+    var sum = ask(snapshot(), null, s -> Call.newBuilder().setFingerprint(request.setStamp(s))).getFingerprint();
+    return new Fingerprint(sum.getRows(), sum.getFingerprint());
+  }
+
+  /** Streams a key's kept versions, deletions included, newest first. */
+  public final Stream<Change.Version> history(Bytes key) {
+    return StreamSupport.stream(new Batches<Change.Version>() {
+      private Kv.HistoryRequest.Builder next = Kv.HistoryRequest.newBuilder().setKey(key.data).setAsOf(asOf);
+      private final AtomicReference<String> snapshot = snapshot();
+
+      @Override
+      List<Change.Version> nextBatch() {
+        if (next == null) {
+          return null;
+        }
+        var page = ask(snapshot, key.data, s -> Call.newBuilder().setHistory(next.setStamp(s))).getHistory();
+        next = page.getNext() == 0 ? null : next.setAsOf(page.getReadTimestamp()).setAfter(page.getNext());
+        return page.getVersionsList().stream().map(v -> Change.Version.of(key.data, v)).toList();
+      }
+    }, false);
+  }
+
+  public final Stream<Change.Version> history(String key) {
+    return history(Bytes.of(key));
+  }
+
   /** Returns where a span's changes go on after its resolved time. Scan as of that time afterwards, and not before. */
   public final Change.ResumePoint cursor(Span span) {
     return cursor(span.message());
