@@ -14,7 +14,7 @@ func (r *Request) Expired(waited time.Duration) bool {
 // UsesCredit reports whether the request is a client's read or commit. The others give up locks, are steps of a
 // commit that has its credit, or are the cluster's own work.
 func (r *Request) UsesCredit() bool {
-	reads := r.Get != nil || r.Scan != nil || r.History != nil || r.Observe != nil || r.Refresh != nil
+	reads := r.Get != nil || r.Scan != nil || r.History != nil || r.Observe != nil || r.Refresh != nil || r.waitsForKey()
 	return (reads || r.Commit != nil && r.Commit.Attempt == nil) && len(r.Key) > 0 && r.Key[0] >= keys.Txns.Start[0]
 }
 
@@ -42,7 +42,7 @@ func (r *Request) Bulk() bool {
 	case ImportStep_INGEST, ImportStep_MIRROR, ImportStep_DELETE, ImportStep_RECONCILE, ImportStep_COUNT, ImportStep_CLEAR:
 		return true
 	default:
-		return r.Export != nil || r.Collect != nil
+		return r.Export != nil && !r.waitsForKey() || r.Collect != nil
 	}
 }
 
