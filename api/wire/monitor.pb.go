@@ -173,6 +173,232 @@ func (x *TrafficPeriod) GetRefused() []uint64 {
 	return nil
 }
 
+type HourRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HourRequest) Reset() {
+	*x = HourRequest{}
+	mi := &file_api_wire_monitor_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HourRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HourRequest) ProtoMessage() {}
+
+func (x *HourRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_monitor_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HourRequest.ProtoReflect.Descriptor instead.
+func (*HourRequest) Descriptor() ([]byte, []int) {
+	return file_api_wire_monitor_proto_rawDescGZIP(), []int{3}
+}
+
+type HourResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// How long ago the newest step ended.
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Newest first, with no time between them.
+	Steps         []*HourStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	Callers       []string    `protobuf:"bytes,4,rep,name=callers,proto3" json:"callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HourResponse) Reset() {
+	*x = HourResponse{}
+	mi := &file_api_wire_monitor_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HourResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HourResponse) ProtoMessage() {}
+
+func (x *HourResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_monitor_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HourResponse.ProtoReflect.Descriptor instead.
+func (*HourResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_monitor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HourResponse) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *HourResponse) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *HourResponse) GetSteps() []*HourStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *HourResponse) GetCallers() []string {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+// HourStep is about ten seconds at one node.
+type HourStep struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	LengthMs    uint32                 `protobuf:"varint,1,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	Reads       uint32                 `protobuf:"varint,2,opt,name=reads,proto3" json:"reads,omitempty"`
+	Commits     uint32                 `protobuf:"varint,3,opt,name=commits,proto3" json:"commits,omitempty"`
+	ReadP99Us   uint32                 `protobuf:"varint,4,opt,name=read_p99_us,json=readP99Us,proto3" json:"read_p99_us,omitempty"`
+	CommitP99Us uint32                 `protobuf:"varint,5,opt,name=commit_p99_us,json=commitP99Us,proto3" json:"commit_p99_us,omitempty"`
+	// For how long the process did not run, in all and at a stretch.
+	StalledMs      uint32 `protobuf:"varint,6,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	LongestStallMs uint32 `protobuf:"varint,7,opt,name=longest_stall_ms,json=longestStallMs,proto3" json:"longest_stall_ms,omitempty"`
+	// The slowest write to the log that was timed.
+	DiskMs uint32 `protobuf:"varint,8,opt,name=disk_ms,json=diskMs,proto3" json:"disk_ms,omitempty"`
+	// The busiest callers, by their places in HourResponse.callers, and the requests of each.
+	Callers       []uint32 `protobuf:"varint,9,rep,packed,name=callers,proto3" json:"callers,omitempty"`
+	Calls         []uint32 `protobuf:"varint,10,rep,packed,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HourStep) Reset() {
+	*x = HourStep{}
+	mi := &file_api_wire_monitor_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HourStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HourStep) ProtoMessage() {}
+
+func (x *HourStep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_monitor_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HourStep.ProtoReflect.Descriptor instead.
+func (*HourStep) Descriptor() ([]byte, []int) {
+	return file_api_wire_monitor_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HourStep) GetLengthMs() uint32 {
+	if x != nil {
+		return x.LengthMs
+	}
+	return 0
+}
+
+func (x *HourStep) GetReads() uint32 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *HourStep) GetCommits() uint32 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+func (x *HourStep) GetReadP99Us() uint32 {
+	if x != nil {
+		return x.ReadP99Us
+	}
+	return 0
+}
+
+func (x *HourStep) GetCommitP99Us() uint32 {
+	if x != nil {
+		return x.CommitP99Us
+	}
+	return 0
+}
+
+func (x *HourStep) GetStalledMs() uint32 {
+	if x != nil {
+		return x.StalledMs
+	}
+	return 0
+}
+
+func (x *HourStep) GetLongestStallMs() uint32 {
+	if x != nil {
+		return x.LongestStallMs
+	}
+	return 0
+}
+
+func (x *HourStep) GetDiskMs() uint32 {
+	if x != nil {
+		return x.DiskMs
+	}
+	return 0
+}
+
+func (x *HourStep) GetCallers() []uint32 {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+func (x *HourStep) GetCalls() []uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 type LeasesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -183,7 +409,7 @@ type LeasesRequest struct {
 
 func (x *LeasesRequest) Reset() {
 	*x = LeasesRequest{}
-	mi := &file_api_wire_monitor_proto_msgTypes[3]
+	mi := &file_api_wire_monitor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +421,7 @@ func (x *LeasesRequest) String() string {
 func (*LeasesRequest) ProtoMessage() {}
 
 func (x *LeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_monitor_proto_msgTypes[3]
+	mi := &file_api_wire_monitor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +434,7 @@ func (x *LeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasesRequest.ProtoReflect.Descriptor instead.
 func (*LeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_wire_monitor_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_monitor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeasesRequest) GetStart() []byte {
@@ -236,7 +462,7 @@ type LeasesResponse struct {
 
 func (x *LeasesResponse) Reset() {
 	*x = LeasesResponse{}
-	mi := &file_api_wire_monitor_proto_msgTypes[4]
+	mi := &file_api_wire_monitor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +474,7 @@ func (x *LeasesResponse) String() string {
 func (*LeasesResponse) ProtoMessage() {}
 
 func (x *LeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_monitor_proto_msgTypes[4]
+	mi := &file_api_wire_monitor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +487,7 @@ func (x *LeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeasesResponse.ProtoReflect.Descriptor instead.
 func (*LeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_wire_monitor_proto_rawDescGZIP(), []int{4}
+	return file_api_wire_monitor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeasesResponse) GetRanges() []*RangeLoad {
@@ -296,7 +522,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_api_wire_monitor_proto_msgTypes[5]
+	mi := &file_api_wire_monitor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +534,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_monitor_proto_msgTypes[5]
+	mi := &file_api_wire_monitor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +547,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_api_wire_monitor_proto_rawDescGZIP(), []int{5}
+	return file_api_wire_monitor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RangeLoad) GetId() uint64 {
@@ -392,7 +618,26 @@ const file_api_wire_monitor_proto_rawDesc = "" +
 	"\tlength_ms\x18\x01 \x01(\rR\blengthMs\x12\x14\n" +
 	"\x05reads\x18\x02 \x03(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x03 \x03(\x04R\x06writes\x12\x18\n" +
-	"\arefused\x18\x04 \x03(\x04R\arefused\"7\n" +
+	"\arefused\x18\x04 \x03(\x04R\arefused\"\r\n" +
+	"\vHourRequest\"\x81\x01\n" +
+	"\fHourResponse\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12,\n" +
+	"\x05steps\x18\x03 \x03(\v2\x16.waybill.wire.HourStepR\x05steps\x12\x18\n" +
+	"\acallers\x18\x04 \x03(\tR\acallers\"\xad\x02\n" +
+	"\bHourStep\x12\x1b\n" +
+	"\tlength_ms\x18\x01 \x01(\rR\blengthMs\x12\x14\n" +
+	"\x05reads\x18\x02 \x01(\rR\x05reads\x12\x18\n" +
+	"\acommits\x18\x03 \x01(\rR\acommits\x12\x1e\n" +
+	"\vread_p99_us\x18\x04 \x01(\rR\treadP99Us\x12\"\n" +
+	"\rcommit_p99_us\x18\x05 \x01(\rR\vcommitP99Us\x12\x1d\n" +
+	"\n" +
+	"stalled_ms\x18\x06 \x01(\rR\tstalledMs\x12(\n" +
+	"\x10longest_stall_ms\x18\a \x01(\rR\x0elongestStallMs\x12\x17\n" +
+	"\adisk_ms\x18\b \x01(\rR\x06diskMs\x12\x18\n" +
+	"\acallers\x18\t \x03(\rR\acallers\x12\x14\n" +
+	"\x05calls\x18\n" +
+	" \x03(\rR\x05calls\"7\n" +
 	"\rLeasesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xd3\x01\n" +
@@ -412,9 +657,10 @@ const file_api_wire_monitor_proto_rawDesc = "" +
 	"\x06holder\x18\x05 \x01(\rR\x06holder\x12\x1a\n" +
 	"\breplicas\x18\x06 \x03(\rR\breplicas\x12$\n" +
 	"\x0erequests_per_s\x18\a \x01(\x02R\frequestsPerS\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes2\xd2\x01\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes2\x91\x02\n" +
 	"\aMonitor\x12F\n" +
-	"\aTraffic\x12\x1c.waybill.wire.TrafficRequest\x1a\x1d.waybill.wire.TrafficResponse\x12C\n" +
+	"\aTraffic\x12\x1c.waybill.wire.TrafficRequest\x1a\x1d.waybill.wire.TrafficResponse\x12=\n" +
+	"\x04Hour\x12\x19.waybill.wire.HourRequest\x1a\x1a.waybill.wire.HourResponse\x12C\n" +
 	"\x06Leases\x12\x1b.waybill.wire.LeasesRequest\x1a\x1c.waybill.wire.LeasesResponse\x12:\n" +
 	"\aBusiest\x12\x16.waybill.v1.TopRequest\x1a\x17.waybill.v1.TopResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
@@ -430,33 +676,39 @@ func file_api_wire_monitor_proto_rawDescGZIP() []byte {
 	return file_api_wire_monitor_proto_rawDescData
 }
 
-var file_api_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_wire_monitor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_wire_monitor_proto_goTypes = []any{
 	(*TrafficRequest)(nil),  // 0: waybill.wire.TrafficRequest
 	(*TrafficResponse)(nil), // 1: waybill.wire.TrafficResponse
 	(*TrafficPeriod)(nil),   // 2: waybill.wire.TrafficPeriod
-	(*LeasesRequest)(nil),   // 3: waybill.wire.LeasesRequest
-	(*LeasesResponse)(nil),  // 4: waybill.wire.LeasesResponse
-	(*RangeLoad)(nil),       // 5: waybill.wire.RangeLoad
-	nil,                     // 6: waybill.wire.LeasesResponse.FormerLoadsEntry
-	(*api.TopRequest)(nil),  // 7: waybill.v1.TopRequest
-	(*api.TopResponse)(nil), // 8: waybill.v1.TopResponse
+	(*HourRequest)(nil),     // 3: waybill.wire.HourRequest
+	(*HourResponse)(nil),    // 4: waybill.wire.HourResponse
+	(*HourStep)(nil),        // 5: waybill.wire.HourStep
+	(*LeasesRequest)(nil),   // 6: waybill.wire.LeasesRequest
+	(*LeasesResponse)(nil),  // 7: waybill.wire.LeasesResponse
+	(*RangeLoad)(nil),       // 8: waybill.wire.RangeLoad
+	nil,                     // 9: waybill.wire.LeasesResponse.FormerLoadsEntry
+	(*api.TopRequest)(nil),  // 10: waybill.v1.TopRequest
+	(*api.TopResponse)(nil), // 11: waybill.v1.TopResponse
 }
 var file_api_wire_monitor_proto_depIdxs = []int32{
-	2, // 0: waybill.wire.TrafficResponse.periods:type_name -> waybill.wire.TrafficPeriod
-	5, // 1: waybill.wire.LeasesResponse.ranges:type_name -> waybill.wire.RangeLoad
-	6, // 2: waybill.wire.LeasesResponse.former_loads:type_name -> waybill.wire.LeasesResponse.FormerLoadsEntry
-	0, // 3: waybill.wire.Monitor.Traffic:input_type -> waybill.wire.TrafficRequest
-	3, // 4: waybill.wire.Monitor.Leases:input_type -> waybill.wire.LeasesRequest
-	7, // 5: waybill.wire.Monitor.Busiest:input_type -> waybill.v1.TopRequest
-	1, // 6: waybill.wire.Monitor.Traffic:output_type -> waybill.wire.TrafficResponse
-	4, // 7: waybill.wire.Monitor.Leases:output_type -> waybill.wire.LeasesResponse
-	8, // 8: waybill.wire.Monitor.Busiest:output_type -> waybill.v1.TopResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2,  // 0: waybill.wire.TrafficResponse.periods:type_name -> waybill.wire.TrafficPeriod
+	5,  // 1: waybill.wire.HourResponse.steps:type_name -> waybill.wire.HourStep
+	8,  // 2: waybill.wire.LeasesResponse.ranges:type_name -> waybill.wire.RangeLoad
+	9,  // 3: waybill.wire.LeasesResponse.former_loads:type_name -> waybill.wire.LeasesResponse.FormerLoadsEntry
+	0,  // 4: waybill.wire.Monitor.Traffic:input_type -> waybill.wire.TrafficRequest
+	3,  // 5: waybill.wire.Monitor.Hour:input_type -> waybill.wire.HourRequest
+	6,  // 6: waybill.wire.Monitor.Leases:input_type -> waybill.wire.LeasesRequest
+	10, // 7: waybill.wire.Monitor.Busiest:input_type -> waybill.v1.TopRequest
+	1,  // 8: waybill.wire.Monitor.Traffic:output_type -> waybill.wire.TrafficResponse
+	4,  // 9: waybill.wire.Monitor.Hour:output_type -> waybill.wire.HourResponse
+	7,  // 10: waybill.wire.Monitor.Leases:output_type -> waybill.wire.LeasesResponse
+	11, // 11: waybill.wire.Monitor.Busiest:output_type -> waybill.v1.TopResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_monitor_proto_init() }
@@ -470,7 +722,7 @@ func file_api_wire_monitor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_monitor_proto_rawDesc), len(file_api_wire_monitor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

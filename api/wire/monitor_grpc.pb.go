@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Monitor_Traffic_FullMethodName = "/waybill.wire.Monitor/Traffic"
+	Monitor_Hour_FullMethodName    = "/waybill.wire.Monitor/Hour"
 	Monitor_Leases_FullMethodName  = "/waybill.wire.Monitor/Leases"
 	Monitor_Busiest_FullMethodName = "/waybill.wire.Monitor/Busiest"
 )
@@ -33,6 +34,8 @@ const (
 type MonitorClient interface {
 	// Traffic gives the requests that the callee has served lately.
 	Traffic(ctx context.Context, in *TrafficRequest, opts ...grpc.CallOption) (*TrafficResponse, error)
+	// Hour gives the callee's last hour. A node before protocol 7 lacks it.
+	Hour(ctx context.Context, in *HourRequest, opts ...grpc.CallOption) (*HourResponse, error)
 	// Leases gives the ranges that the callee serves within a span.
 	Leases(ctx context.Context, in *LeasesRequest, opts ...grpc.CallOption) (*LeasesResponse, error)
 	// Busiest gives the callee's share of a top, without ranges. A key has an entry for each caller.
@@ -51,6 +54,16 @@ func (c *monitorClient) Traffic(ctx context.Context, in *TrafficRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TrafficResponse)
 	err := c.cc.Invoke(ctx, Monitor_Traffic_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *monitorClient) Hour(ctx context.Context, in *HourRequest, opts ...grpc.CallOption) (*HourResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HourResponse)
+	err := c.cc.Invoke(ctx, Monitor_Hour_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +98,8 @@ func (c *monitorClient) Busiest(ctx context.Context, in *api.TopRequest, opts ..
 type MonitorServer interface {
 	// Traffic gives the requests that the callee has served lately.
 	Traffic(context.Context, *TrafficRequest) (*TrafficResponse, error)
+	// Hour gives the callee's last hour. A node before protocol 7 lacks it.
+	Hour(context.Context, *HourRequest) (*HourResponse, error)
 	// Leases gives the ranges that the callee serves within a span.
 	Leases(context.Context, *LeasesRequest) (*LeasesResponse, error)
 	// Busiest gives the callee's share of a top, without ranges. A key has an entry for each caller.
@@ -101,6 +116,9 @@ type UnimplementedMonitorServer struct{}
 
 func (UnimplementedMonitorServer) Traffic(context.Context, *TrafficRequest) (*TrafficResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Traffic not implemented")
+}
+func (UnimplementedMonitorServer) Hour(context.Context, *HourRequest) (*HourResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hour not implemented")
 }
 func (UnimplementedMonitorServer) Leases(context.Context, *LeasesRequest) (*LeasesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Leases not implemented")
@@ -143,6 +161,24 @@ func _Monitor_Traffic_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MonitorServer).Traffic(ctx, req.(*TrafficRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Monitor_Hour_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HourRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitorServer).Hour(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitor_Hour_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitorServer).Hour(ctx, req.(*HourRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -193,6 +229,10 @@ var Monitor_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Traffic",
 			Handler:    _Monitor_Traffic_Handler,
+		},
+		{
+			MethodName: "Hour",
+			Handler:    _Monitor_Hour_Handler,
 		},
 		{
 			MethodName: "Leases",

@@ -99,8 +99,25 @@ type Stored struct {
 
 // Read yields the events after a time, oldest first. It ends after an error.
 func Read(ctx context.Context, db *kv.DB, since hlc.Timestamp) iter.Seq2[Stored, error] {
+	return scan(ctx, db, span.Span{Start: firstAfter(since), End: keys.Table(table).End}, kv.ScanOptions{})
+}
+
+// Newest returns up to limit events in (since, until], newest first.
+func Newest(ctx context.Context, db *kv.DB, since, until hlc.Timestamp, limit int) (events []*api.ClusterEvent, _ error) {
+	for e, err := range scan(ctx, db, span.Span{Start: firstAfter(since), End: firstAfter(until)}, kv.ScanOptions{Reverse: true, Limit: limit}) {
+		if err != nil {
+			return events, err
+		}
+		events = append(events, e.ClusterEvent)
+	}
+	return events, nil
+}
+
+func firstAfter(t hlc.Timestamp) []byte { return keyOf(min(t, hlc.Max)+1, 0) }
+
+func scan(ctx context.Context, db *kv.DB, within span.Span, options kv.ScanOptions) iter.Seq2[Stored, error] {
 	return func(yield func(Stored, error) bool) {
-		for row, err := range db.Scan(ctx, span.Span{Start: keyOf(min(since, hlc.Max)+1, 0), End: keys.Table(table).End}, kv.ScanOptions{}) {
+		for row, err := range db.Scan(ctx, within, options) {
 			e := Stored{&api.ClusterEvent{}, row.GetTimestamp()}
 			if err == nil {
 				err = e.UnmarshalVT(row.Value)

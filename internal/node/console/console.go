@@ -1,6 +1,6 @@
 // Package console serves the pages that show a cluster to its operators.
 //
-// The pages only read, and take nothing from a request but a span of keys or a job's ID. They are rendered here, with
+// The pages only read, and take nothing from a request but a span of keys, a job's ID or a time. They are rendered here, with
 // inline SVG, and hold no script, so their policy forbids scripts and outside assets altogether. Each
 // page shows what it could learn when parts of the cluster do not answer.
 package console
@@ -40,8 +40,9 @@ type Config struct {
 	Status  func(context.Context) (*api.StatusResponse, error)
 	// Standby reports whether the cluster follows another's backup.
 	Standby func() bool
-	// Traffic and Leases also return the nodes that did not answer.
+	// Traffic, Hour and Leases also return the nodes that did not answer.
 	Traffic func(context.Context) ([]monitor.Moment, []uint32)
+	Hour    func(context.Context) ([]*wire.HourResponse, []uint32)
 	Leases  func(context.Context, span.Span) ([]*wire.RangeLoad, []uint32)
 	Top     func(ctx context.Context, limit int) (*api.TopResponse, error)
 	// Unfinished returns the jobs that are running or held, and Older up to limit jobs below an ID, newest first.
@@ -53,6 +54,11 @@ type Config struct {
 	Backups   func(context.Context) ([]string, error)
 	Schedules func(context.Context) ([]*api.BackupSchedule, error)
 	Catalog   func(ctx context.Context, url string) (chain.Catalog, error)
+	// Events returns up to limit events in (since, until], newest first.
+	Events   func(ctx context.Context, since, until hlc.Timestamp, limit int) ([]*api.ClusterEvent, error)
+	Indexes  func(context.Context) ([]*api.Index, error)
+	Callers  func(context.Context) ([]*api.CallerRule, error)
+	Replicas func(context.Context) ([]*api.SpanReplicas, error)
 }
 
 // Console is an http.Handler for the root of a site.
@@ -61,6 +67,7 @@ type Console struct {
 	cfg      Config
 	status   *cache[*api.StatusResponse]
 	catalogs *cache[chain.Catalog]
+	hour     *cache[*lastHour]
 }
 
 // New returns a console, which does nothing until it is asked for a page.
@@ -70,13 +77,17 @@ func New(cfg Config) *Console {
 		status:   newCache(func(ctx context.Context, _ string) (*api.StatusResponse, error) { return cfg.Status(ctx) }),
 		catalogs: newCache(cfg.Catalog),
 	}
+	c.hour = newCache(c.loadHour)
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", c.page("Overview", "overview.html", true, c.overview))
+	mux.Handle("GET /latency", c.page("Latency", "latency.html", false, c.latency))
 	mux.Handle("GET /ranges", c.page("Ranges", "ranges.html", false, c.ranges))
 	mux.Handle("GET /top", c.page("Busiest", "top.html", true, c.top))
 	mux.Handle("GET /jobs", c.page("Jobs", "jobs.html", true, c.jobs))
 	mux.Handle("GET /imports", c.page("Imports", "imports.html", false, c.imports))
 	mux.Handle("GET /backups", c.page("Backups", "backups.html", false, c.backups))
+	mux.Handle("GET /events", c.page("Events", "events.html", false, c.events))
+	mux.Handle("GET /setup", c.page("Setup", "setup.html", false, c.setup))
 	for _, asset := range []string{"style.css", "icon.svg"} {
 		mux.HandleFunc("GET /"+asset, func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "pages/"+asset) })
 	}
@@ -100,6 +111,7 @@ func (c *Console) top(r *http.Request) any {
 func (c *Console) Close() {
 	c.status.close()
 	c.catalogs.close()
+	c.hour.close()
 }
 
 // frame is what the layout shows around a page.

@@ -25,7 +25,7 @@ func formats() template.FuncMap {
 		"bytes": humanize.IBytes, "time": hlc.Format, "second": showSecond, "rate": showRate, "load": func(l float32) string { return showRate(float64(l)) },
 		"latency": showLatency, "age": showAge, "every": showInterval, "keys": showKeys,
 		"from": showFrom, "to": showTo, "spans": showSpans, "nodes": showNodes, "count": showCount,
-		"key": keys.Quote, "text": showText, "replicas": showReplicas,
+		"key": keys.Quote, "text": showText, "replicas": showReplicas, "clock": showClock, "lower": strings.ToLower,
 		"percent": func(part, whole uint64) uint64 { return min(100*part/max(whole, 1), 100) },
 		"px":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
 	}
@@ -38,6 +38,8 @@ func showCount(n any) (string, error) {
 
 // showSecond gives a time that names no commit, and so need not be exact.
 func showSecond(t hlc.Timestamp) string { return hlc.Time(t).Format(time.DateTime) }
+
+func showClock(t hlc.Timestamp) string { return hlc.Time(t).Format(time.TimeOnly) }
 
 func showAge(d time.Duration) string {
 	if d < 10*time.Second {

@@ -1,7 +1,7 @@
 // Package monitor measures a node for its metrics and its console.
 //
 // A [Meter] sits on the request path, and everything else is read only when somebody asks. A
-// [Service] keeps the last minutes of the meter, and collects the same from the other nodes.
+// [Service] keeps the last hour of the meter, and collects the same from the other nodes.
 package monitor
 
 import (

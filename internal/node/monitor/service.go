@@ -32,6 +32,8 @@ type Config struct {
 	Ranges  func() []store.RangeInfo
 	// Usage returns the requests a second that a replica has served lately, with or without the lease now, and its size.
 	Usage func(store.RangeInfo) (load float64, bytes uint64)
+	// Disk, if set, returns how long the latest timed write to the log took, or has taken so far.
+	Disk func() time.Duration
 	// Logger, if set, gets the slow requests.
 	Logger *slog.Logger
 }
@@ -46,6 +48,8 @@ type Service struct {
 
 	mu      sync.Mutex
 	periods []*wire.TrafficPeriod // newest first
+
+	hour hour
 }
 
 type reading struct{ served, refused Histogram }
@@ -55,6 +59,9 @@ func New(cfg Config) *Service { return &Service{cfg: cfg} }
 
 // Run reads the meter at each period, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { s.watchStalls(ctx) })
 	last := time.Now()
 	pace.Every(ctx, Period, func() {
 		now := time.Now()
@@ -64,7 +71,7 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) endPeriod(length time.Duration) {
-	s.cfg.Meter.busiest.endPeriod(length)
+	calls := s.cfg.Meter.busiest.endPeriod(length)
 	s.cfg.Meter.slowest.endPeriod(s.cfg.Logger)
 	var served [kinds]Histogram
 	var refused Histogram
@@ -78,6 +85,11 @@ func (s *Service) endPeriod(length time.Duration) {
 	period := &wire.TrafficPeriod{
 		LengthMs: uint32(length.Milliseconds()), Reads: served[kindGet].Plus(served[kindScan]), Writes: served[kindCommit], Refused: refused,
 	}
+	var disk time.Duration
+	if s.cfg.Disk != nil {
+		disk = s.cfg.Disk()
+	}
+	s.hour.addPeriod(period, calls, disk)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.periods = slices.Insert(s.periods[:min(len(s.periods), keptPeriods-1)], 0, period)

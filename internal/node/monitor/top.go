@@ -126,13 +126,26 @@ func (b *busiest) add(u use, a amounts) {
 	p.uses[u] = known.plus(a)
 }
 
-func (b *busiest) endPeriod(length time.Duration) {
+// endPeriod returns the requests that each caller made in it.
+func (b *busiest) endPeriod(length time.Duration) map[string]float64 {
+	calls := map[string]float64{}
+	for u, a := range b.turnOver(length).uses {
+		if u.key == "" && a.reads > 0 {
+			calls[u.caller] = a.reads
+		}
+	}
+	return calls
+}
+
+// turnOver returns the period that has ended, which no longer changes.
+func (b *busiest) turnOver(length time.Duration) usePeriod {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.skip.Store(int64(float64(b.picked) / length.Seconds() / picksPerSecond))
 	b.current.length = length
 	b.past = slices.Insert(b.past[:min(len(b.past), topPeriods-1)], 0, b.current)
 	b.current, b.picked = usePeriod{}, 0
+	return b.past[0]
 }
 
 // Busiest implements wire.Monitor. Its keys have an entry for each caller.

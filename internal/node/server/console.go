@@ -6,13 +6,17 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
+	"github.com/tallowmere/waybill/internal/jobs/index"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -23,9 +27,13 @@ import (
 )
 
 // startConsole starts the node's record of its traffic, which any node's console may ask for, and its own console.
-func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener) {
+func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener, indexes *index.Service) {
 	watcher := monitor.New(monitor.Config{
 		Meter: &inc.meter, Router: inc.db.Router(), Members: inc.members, Ranges: inc.store.Ranges, Usage: keeper.Usage, Logger: inc.log,
+		Disk: func() time.Duration {
+			write, _ := inc.liveness.Pulses()
+			return write
+		},
 	})
 	inc.monitor = watcher
 	wire.RegisterMonitorServer(inc.server, watcher)
@@ -54,6 +62,22 @@ func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *ba
 				return nil, err
 			}
 			return backups.LoadAsKnown(ctx, blobs, url)
+		},
+		Hour: watcher.ClusterHour,
+		Events: func(ctx context.Context, since, until hlc.Timestamp, limit int) ([]*api.ClusterEvent, error) {
+			return eventlog.Newest(ctx, inc.db, since, until, limit)
+		},
+		Indexes: func(ctx context.Context) ([]*api.Index, error) {
+			list, err := indexes.ListIndexes(ctx, &api.ListIndexesRequest{})
+			return list.GetIndexes(), err
+		},
+		Callers: func(ctx context.Context) ([]*api.CallerRule, error) {
+			list, err := admin.Callers{Admin: inc.admin}.ListCallers(ctx, &api.ListCallersRequest{})
+			return list.GetRules(), err
+		},
+		Replicas: func(ctx context.Context) ([]*api.SpanReplicas, error) {
+			list, err := inc.admin.ListReplicas(ctx, &api.ListReplicasRequest{})
+			return list.GetSpans(), err
 		},
 		Outcomes: func(ctx context.Context, ids []uint64) (map[uint64]*chainpb.Outcome, error) {
 			return ingest.OutcomesOf(ctx, inc.db, ids)
