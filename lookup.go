@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -44,6 +45,9 @@ func (db *DB) Lookup(ctx context.Context, q Query, opts ...ScanOption) iter.Seq2
 
 // Lookup is [DB.Lookup] as of the snapshot. It fails with [ErrNotCovered] if the index was not whole then.
 func (s Snapshot) Lookup(ctx context.Context, q Query, opts ...ScanOption) iter.Seq2[Row, error] {
+	if traced(ctx) {
+		return s.tracedLookup(ctx, q, slices.Clone(opts))
+	}
 	return scannedRows(q.run(opts, func(query *wire.IndexQuery) iter.Seq2[*wire.Row, error] {
 		query.Timestamp, query.Run = uint64(s.at), uint64(s.pin.Run())
 		return s.db.kv.Lookup(ctx, query)

@@ -108,6 +108,9 @@ func (s Snapshot) pinned(ctx context.Context) context.Context {
 
 // getPast is GetRow for a snapshot that has a timestamp.
 func (s Snapshot) getPast(ctx context.Context, key []byte) (Row, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "get", func(ctx context.Context) (Row, error) { return s.getPast(ctx, key) })
+	}
 	if err := s.db.router.AdmitGet(ctx); err != nil {
 		return Row{}, err
 	}
@@ -128,6 +131,9 @@ func (s Snapshot) getPast(ctx context.Context, key []byte) (Row, error) {
 
 // Get returns a key's value, or [ErrNotFound].
 func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
+	if traced(ctx) {
+		return db.tracedGet(ctx, key)
+	}
 	get, err := db.newGet(ctx, key)
 	if err != nil {
 		return nil, err
@@ -139,6 +145,9 @@ func (db *DB) Get(ctx context.Context, key []byte) ([]byte, error) {
 
 // GetRow is like Get, but also tells when the value was written.
 func (db *DB) GetRow(ctx context.Context, key []byte) (Row, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "get", func(ctx context.Context) (Row, error) { return db.GetRow(ctx, key) })
+	}
 	get, err := db.newGet(ctx, key)
 	if err != nil {
 		return Row{}, err
@@ -206,6 +215,9 @@ func finishGet(ctx context.Context, get route.PendingGet) (value []byte, written
 
 // GetMany is [DB.GetMany] as of the snapshot.
 func (s Snapshot) GetMany(ctx context.Context, wanted [][]byte) ([]Row, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "get", func(ctx context.Context) ([]Row, error) { return s.GetMany(ctx, wanted) })
+	}
 	return userRowList(s.db.kv.GetMany(s.pinned(ctx), userKeys(wanted), uint64(s.at)))
 }
 
@@ -230,6 +242,9 @@ func userRowList(found []*wire.Row, err error) ([]Row, error) {
 
 // Scan is [DB.Scan] as of the snapshot.
 func (s Snapshot) Scan(ctx context.Context, span Span, opts ...ScanOption) iter.Seq2[Row, error] {
+	if traced(ctx) {
+		return s.tracedScan(ctx, span, slices.Clone(opts))
+	}
 	o := scanOptions(s.at, opts)
 	o.KeysOnly, o.OfPresent = slices.Contains(opts, KeysOnly()), s.ofPresent
 	return scannedRows(s.db.kv.Scan(s.pinned(ctx), span.tagged(), o), opts)
@@ -237,11 +252,17 @@ func (s Snapshot) Scan(ctx context.Context, span Span, opts ...ScanOption) iter.
 
 // Count is [DB.Count] as of the snapshot.
 func (s Snapshot) Count(ctx context.Context, span Span) (uint64, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "count", func(ctx context.Context) (uint64, error) { return s.Count(ctx, span) })
+	}
 	return s.db.kv.Count(s.pinned(ctx), span.tagged(), uint64(s.at), hlc.Max)
 }
 
 // History is [DB.History] up to the snapshot.
 func (s Snapshot) History(ctx context.Context, key []byte) iter.Seq2[Row, error] {
+	if traced(ctx) {
+		return s.tracedHistory(ctx, slices.Clone(key))
+	}
 	return userRows(s.db.kv.History(s.pinned(ctx), keys.User(key), uint64(s.at)))
 }
 

@@ -26,6 +26,9 @@ type Tx kv.Tx
 // again until ctx ends, so it should have no effects outside tx. It never runs again while an earlier
 // run might still commit.
 func (db *DB) Update(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "update", func(ctx context.Context) (Timestamp, error) { return db.Update(ctx, fn) })
+	}
 	at, err := db.kv.Update(ctx, inside(fn))
 	return stamped(at, outOfTime(ctx, err))
 }
@@ -33,6 +36,9 @@ func (db *DB) Update(ctx context.Context, fn func(tx *Tx) error) (Timestamp, err
 // View runs fn in a transaction that only reads, and returns the timestamp of what it saw. As with
 // Update, fn may run again, but only a few times however busy the keys are.
 func (db *DB) View(ctx context.Context, fn func(tx *Tx) error) (Timestamp, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "view", func(ctx context.Context) (Timestamp, error) { return db.View(ctx, fn) })
+	}
 	at, err := db.kv.View(ctx, inside(fn))
 	return stamped(at, outOfTime(ctx, err))
 }
@@ -59,11 +65,17 @@ func (db *DB) Begin(ctx context.Context) *Tx { return (*Tx)(db.kv.BeginByHand(ct
 
 // Put sets one key's value, and returns the commit's timestamp.
 func (db *DB) Put(ctx context.Context, key, value []byte) (Timestamp, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "put", func(ctx context.Context) (Timestamp, error) { return db.Put(ctx, key, value) })
+	}
 	return stamped(db.kv.Put(ctx, keys.User(key), bytes.Clone(value)))
 }
 
 // Delete removes one key, whether or not it exists, and returns the commit's timestamp.
 func (db *DB) Delete(ctx context.Context, key []byte) (Timestamp, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "delete", func(ctx context.Context) (Timestamp, error) { return db.Delete(ctx, key) })
+	}
 	return stamped(db.kv.Delete(ctx, keys.User(key)))
 }
 

@@ -75,6 +75,9 @@ type Result struct {
 
 // Exec commits a one-shot transaction.
 func (db *DB) Exec(ctx context.Context, t *Txn) (Result, error) {
+	if traced(ctx) {
+		return inSpan(ctx, "txn", func(ctx context.Context) (Result, error) { return db.Exec(ctx, t) })
+	}
 	req := (*api.TxnRequest)(t)
 	if req.GetReadTimestamp() != 0 && req.Stamp == "" {
 		req = req.CloneVT()

@@ -23,6 +23,11 @@
 // [TxnIDOf] and [DB.TxnStatus] tell what became of it.
 //
 // The package keeps none of the slices passed to it, and those that it returns are the caller's.
+//
+// # Traces
+//
+// A read or a transaction whose context has an OpenTelemetry span that records gets a span of its own, with the
+// nodes' times. A transaction from [DB.Begin] gets none.
 package waybill
 
 import (

@@ -64,5 +64,5 @@ func (r *Request) Operations() (n int) {
 
 // PlainGet reports whether the request is a Get with no more than a timestamp.
 func (r *Request) PlainGet() bool {
-	return r.Get != nil && r.Get.UncertainUntil == 0 && r.Get.LockOwner == 0 && r.Get.Renews == 0 && r.Get.Room == 0 && !r.Get.Reverts && !r.Urgent && !r.FreshRange && !r.InTxn && !r.Hedge && r.Run == 0 && len(r.End) == 0 && r.Operations() == 1
+	return r.Get != nil && r.Get.UncertainUntil == 0 && r.Get.LockOwner == 0 && r.Get.Renews == 0 && r.Get.Room == 0 && !r.Get.Reverts && !r.Urgent && !r.FreshRange && !r.InTxn && !r.Hedge && !r.Timed && r.Run == 0 && len(r.End) == 0 && r.Operations() == 1
 }

@@ -69,8 +69,15 @@ func TestAnOperatorLooksAround(t *testing.T) {
 	b.click(`nav a[href="/imports"]`)
 	b.await(`[...document.querySelectorAll("td b")].map(b => b.innerText).sort().join() == "aborted,committed,undecided"`)
 
-	// The overview fits a phone, and notices by itself that a node has gone.
+	// These pages fit a phone.
 	b.must("Emulation.setDeviceMetricsOverride", object{"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": false})
+	for _, page := range []string{"latency", "events", "setup"} {
+		b.click(fmt.Sprintf(`nav a[href="/%s"]`, page))
+		b.await(fmt.Sprintf(`location.pathname == "/%s" && document.images.length == 0`, page))
+		b.await(`[document.documentElement, ...document.querySelectorAll("section")].every(e => e.scrollWidth <= e.clientWidth)`)
+	}
+
+	// So does the overview, which notices by itself that a node has gone.
 	b.must("Page.navigate", object{"url": site})
 	b.awaitText("Healthy")
 	b.await(`document.documentElement.scrollWidth <= 390`)

@@ -96,6 +96,9 @@ func routingKey(req *wire.Request) []byte {
 }
 
 func (c *call) run(ctx context.Context) (resp *wire.Response, err error) {
+	if times := TimesOf(ctx); times != nil && !c.req.Timed {
+		return c.runTimed(ctx, times)
+	}
 	r := c.router
 	c.req = stamped(ctx, c.req)
 	if s, hint := r.direct(ctx, c.key(), c.req.Reverse(), c.req.Urgent); s != nil && s.mayTake(c.req) {

@@ -90,7 +90,7 @@ func (p PendingGet) route(ctx context.Context) {
 	w.setGet(g.key, g.at, timeoutOf(ctx), hint)
 	w.stage = stageOf(ctx)
 	w.mayHedge = !g.diverted && g.router.hedger.on.Load() && (g.anyTime || g.at != 0) && keys.Users.Contains(g.key)
-	if w.stage == admission.Begun || g.at != 0 && pinOf(ctx).Run() != 0 {
+	if w.stage == admission.Begun || g.at != 0 && pinOf(ctx).Run() != 0 || TimesOf(ctx) != nil {
 		g.session = nil
 	}
 }

@@ -46,7 +46,14 @@ func broken() Config {
 		Older: func(context.Context, uint64, int) iter.Seq2[*wire.JobRecord, error] {
 			return func(yield func(*wire.JobRecord, error) bool) { yield(nil, away) }
 		},
-		Backups: func(context.Context) ([]string, error) { return nil, away },
+		Hour: func(context.Context) ([]*wire.HourResponse, []uint32) { return nil, []uint32{2, 3} },
+		Events: func(context.Context, hlc.Timestamp, hlc.Timestamp, int) ([]*api.ClusterEvent, error) {
+			return nil, away
+		},
+		Indexes:  func(context.Context) ([]*api.Index, error) { return nil, away },
+		Callers:  func(context.Context) ([]*api.CallerRule, error) { return nil, away },
+		Replicas: func(context.Context) ([]*api.SpanReplicas, error) { return nil, away },
+		Backups:  func(context.Context) ([]string, error) { return nil, away },
 		Leases: func(_ context.Context, s span.Span) ([]*wire.RangeLoad, []uint32) {
 			return []*wire.RangeLoad{{Start: s.Start, End: s.End}}, []uint32{2, 3}
 		},
@@ -68,7 +75,7 @@ func open(t *testing.T, cfg Config) func(path string) string {
 
 func TestPagesSayWhatCannotBeRead(t *testing.T) {
 	get := open(t, broken())
-	for _, path := range []string{"/", "/jobs", "/imports", "/backups"} {
+	for _, path := range []string{"/", "/jobs", "/imports", "/backups", "/events", "/setup"} {
 		require.Contains(t, get(path), "no majority")
 	}
 	require.Contains(t, get("/"), "No answer from node 2, 3")

@@ -53,9 +53,10 @@ type Meter struct {
 	_       [128]byte
 	tallies [kinds]tally
 	// heard is when a request was last counted, in Unix nanoseconds.
-	heard   atomic.Int64
-	busiest busiest
-	slowest slowest
+	heard    atomic.Int64
+	busiest  busiest
+	slowest  slowest
+	lastSync atomic.Pointer[func() time.Duration]
 }
 
 type buckets [bucketCount]atomic.Uint64
@@ -78,6 +79,9 @@ type tally struct {
 
 // Watch returns done, wrapped if the request is in the sample. waited is its time in the node's queue.
 func (m *Meter) Watch(req *wire.Request, waited time.Duration, done func(*wire.Response)) func(*wire.Response) {
+	if req.Timed {
+		done = m.timed(req, waited, done)
+	}
 	k, counts := kindOf(req)
 	if !counts {
 		return done

@@ -36,6 +36,7 @@ func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *ba
 		},
 	})
 	inc.monitor = watcher
+	inc.meter.TimeSyncs(inc.storage.raft.LastSync)
 	wire.RegisterMonitorServer(inc.server, watcher)
 	inc.background(watcher.Run)
 

@@ -92,7 +92,9 @@ type Log struct {
 	disk   *disk
 	shelf  *shelf.Shelf
 	synced atomic.Uint64
-	read   atomic.Uint64
+	// lastSync is how long the frame at that position took to become durable.
+	lastSync atomic.Int64
+	read     atomic.Uint64
 	// shelfGaveWay lasts until no entry that the log has dropped is wanted.
 	shelfGaveWay atomic.Bool
 	damage       atomic.Pointer[Damage]
@@ -279,6 +281,9 @@ func (l *Log) await(done func()) {
 // Position counts the syncs in the log's whole history. It never falls, not even across a crash, so
 // a disk that shows less than it once reported has lost data.
 func (l *Log) Position() uint64 { return l.synced.Load() }
+
+// LastSync returns how long the latest sync took.
+func (l *Log) LastSync() time.Duration { return time.Duration(l.lastSync.Load()) }
 
 // SetNote stores a small value under a name. It forces a sync; done is as for Append.
 func (l *Log) SetNote(name string, value []byte, done func()) {

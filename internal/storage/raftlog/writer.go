@@ -94,6 +94,7 @@ func (l *Log) prove(f *frame) error {
 
 // commit makes one frame durable.
 func (l *Log) commit(f *frame) error {
+	began := time.Now()
 	if s := l.active(); f.beginsSegment || f.address-s.address+s.sideFileBytes >= uint64(l.opts.SegmentBytes) {
 		if err := l.roll(f.position, f.address); err != nil {
 			return err
@@ -111,8 +112,10 @@ func (l *Log) commit(f *frame) error {
 	if err := l.prove(f); err != nil {
 		return err
 	}
+	now := time.Now()
+	l.lastSync.Store(int64(now.Sub(began)))
 	l.mu.Lock()
-	l.tail.retire(time.Now(), l.opts.CacheBytes)
+	l.tail.retire(now, l.opts.CacheBytes)
 	l.synced.Store(f.position)
 	l.mu.Unlock()
 	return nil
