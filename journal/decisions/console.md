@@ -46,3 +46,28 @@ The first health check outlasted the 1.5 s that a page waits, which is why pages
   keeps an average of what it served, holder or not, and the page adds them up, so nothing has to travel with a lease. At 100 moves a second over 24 ranges,
   the map showed 4,400 requests a second while the overview counted 4,305 reads and commits (one look; the map also counts parts of commits).
 - **Times cut short.** Rounding a window's ends inward was a patch for one case. Any time cut to the millisecond lies before its commit, so all now have nine decimals.
+
+## An hour of latency, with causes
+
+A holder that was frozen for 250 ms in every 330 left one bump on a chart of ten minutes, and three live nodes. Stopped for 0.6 s in every 3, it showed a p99 of 20 ms where clients saw 600: requests wait in a stopped
+process's sockets, before any meter.
+
+| Way to see what callers see | Why not, or what it does |
+|---|---|
+| Clients report their own times | The truest, and not built. It takes a change in four clients, and a plain HTTP caller reports nothing |
+| Peers probe each node | 120 nodes would need many probes a second to catch 100 ms, and a probe meets no lock or disk |
+| **A timer finds stalls, and the requests that would have come are added** | Twenty wake-ups a second while a node serves, and nothing on a request's path. It misses the network, and overstates reads that were hedged |
+
+A node keeps 360 steps of two p99s, its stalls, its slowest write and three callers: under 12 kB on the wire. Histograms would give a p99 of the whole cluster, in which one node of 120 disappears, so the chart has the slowest node's.
+With 120 nodes of made-up figures the page is under 50 kB, since only the eleven worst get a lane of their own.
+
+Three slowdowns were staged in turn on three processes, on four cores of a busy machine, under 500 requests a second. It was one run, read in Chromium at 1,280 and 390 pixels:
+
+| Staged | The page's row |
+|---|---|
+| Node 2 stopped for 250 ms in every 330, 60 times | Reads 320 ms, usually 1.2. "Node 2 stood still", for 8.9 s in all of the true 15, and 244 ms at a stretch |
+| An import of 3 million rows among the live ones | Reads 19 ms, commits 76 ms. The job, with its file |
+| 2,000 writers from another address | Reads 9 ms, commits 80 ms. That caller, at 6,659 requests a second, "and usually makes 0" |
+
+No row named a cause of another. The machine's own noise made further rows, which say that nothing was found. What is named came at the same time, which does not prove it the cause.
+A slowdown's times moved by 7 s between two loads, so the axis now ends at a whole step.

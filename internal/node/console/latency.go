@@ -29,7 +29,9 @@ const (
 
 // lastHour is all that the latency page draws on. Its slices are indexed by age, in steps.
 type lastHour struct {
+	// now is the end of the axis, which is ahead of the reading by up to half a step, or behind it.
 	now     hlc.Timestamp
+	ahead   time.Duration
 	nodes   []nodeHour
 	callers map[string][]float64 // requests a second, at all nodes
 	jobs    []*api.Job
@@ -45,7 +47,10 @@ type nodeHour struct {
 }
 
 func (c *Console) loadHour(ctx context.Context, _ string) (*lastHour, error) {
-	h := &lastHour{now: c.cfg.Now(), callers: map[string][]float64{}}
+	// The axis ends at a whole step, so that a slowdown keeps its times from one reading to the next.
+	now, step := c.cfg.Now(), hlc.Timestamp(monitor.Step)
+	h := &lastHour{now: (now + step/2) / step * step, callers: map[string][]float64{}}
+	h.ahead = hlc.Time(h.now).Sub(hlc.Time(now))
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var jobsErr, eventsErr error
@@ -90,7 +95,7 @@ func (c *Console) recentJobs(ctx context.Context) ([]*api.Job, error) {
 // place goes by ages, so that a wrong clock cannot misplace a node. A node that stood still has one long step, which fills several.
 func (h *lastHour) place(answer *wire.HourResponse) {
 	const stepMs = int(monitor.Step / time.Millisecond)
-	node, age := nodeHour{answer.Node, make([]*wire.HourStep, monitor.Steps)}, int(answer.AgeMs)
+	node, age := nodeHour{answer.Node, make([]*wire.HourStep, monitor.Steps)}, int(answer.AgeMs)+int(h.ahead.Milliseconds())
 	for _, s := range answer.Steps {
 		newest := (age + stepMs/2) / stepMs
 		age += int(s.LengthMs)
@@ -216,10 +221,10 @@ func (p *latencyPage) drawLines(h *lastHour) {
 func (p *latencyPage) newLane(name string, classOf func(age int) string) timeLane {
 	l, last := timeLane{Name: name}, ""
 	for age := p.Steps - 1; age >= 0; age-- {
-		switch class := classOf(age); {
-		case class == "":
+		switch class := classOf(age); class {
+		case "":
 			last = ""
-		case class == last:
+		case last:
 			l.Cells[len(l.Cells)-1].Width++
 		default:
 			l.Cells, last = append(l.Cells, laneCell{X: float64(p.Steps - 1 - age), Width: 1, Class: class}), class

@@ -71,7 +71,7 @@ func TestEachPastSlowdownHasItsOwnCause(t *testing.T) {
 		for i, cause := range []string{
 			"Caller " + hostile + " made up to 4,800,000 requests a second, and usually makes 1,200.",
 			"Job 9 (import by ada) began at 09:29:00 and succeeded at 09:30:00: " + hostile,
-			"Node 77 stood still for 45s in all, and 250 ms at a stretch.",
+			"Node 77 stood still for at least 45s in all, and 250 ms at a stretch.",
 		} {
 			require.Contains(t, rows[i], cause)
 			require.Equal(t, 1, strings.Count(rows[i], `class="exact"`), rows[i])
@@ -100,7 +100,7 @@ func TestALongStallFillsItsWholeTime(t *testing.T) {
 		classes = append(classes, classOfStep(s))
 	}
 	require.Equal(t, []string{"", "failed", "failed", "failed", "failed", "", "uncovered"}, classes)
-	require.Contains(t, h.slowdowns(monitor.Steps)[0].Causes[0], "for 35s in all")
+	require.Contains(t, h.slowdowns(monitor.Steps)[0].Causes[0], "for at least 35s in all")
 }
 
 func TestEventsArePagedWithTheirAuthors(t *testing.T) {

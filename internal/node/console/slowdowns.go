@@ -108,7 +108,7 @@ func (h *lastHour) explain(s *slowdown, newest, end int, slow []bool) {
 			}
 		}
 		if longest >= namedMs {
-			stalls = append(stalls, cause{float64(inAll), fmt.Sprintf("Node %d stood still for %s in all, and %d ms at a stretch.",
+			stalls = append(stalls, cause{float64(inAll), fmt.Sprintf("Node %d stood still for at least %s in all, and %d ms at a stretch.",
 				n.id, showAge(time.Duration(inAll)*time.Millisecond), longest)})
 		}
 		// A write that a stall has held up says nothing of the disk.

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// Step is the resolution of a node's hour, and Steps how many it keeps.
-	Step  = 5 * Period
+	// Step is the resolution of a node's hour.
+	Step = 5 * Period
+	// Steps is how many it keeps.
 	Steps = int(time.Hour / Step)
 	// keptCallers is how many of a step's busiest callers are remembered.
 	keptCallers = 3

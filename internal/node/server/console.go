@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
-	"github.com/tallowmere/waybill/internal/jobs/index"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/network/auth"
@@ -27,7 +26,7 @@ import (
 )
 
 // startConsole starts the node's record of its traffic, which any node's console may ask for, and its own console.
-func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener, indexes *index.Service) {
+func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *backup.Service, archives blob.Opener) {
 	watcher := monitor.New(monitor.Config{
 		Meter: &inc.meter, Router: inc.db.Router(), Members: inc.members, Ranges: inc.store.Ranges, Usage: keeper.Usage, Logger: inc.log,
 		Disk: func() time.Duration {
@@ -69,7 +68,7 @@ func (inc *incarnation) startConsole(keeper *maintenance.Maintainer, backups *ba
 			return eventlog.Newest(ctx, inc.db, since, until, limit)
 		},
 		Indexes: func(ctx context.Context) ([]*api.Index, error) {
-			list, err := indexes.ListIndexes(ctx, &api.ListIndexesRequest{})
+			list, err := inc.db.Indexes.(api.IndexesServer).ListIndexes(ctx, &api.ListIndexesRequest{})
 			return list.GetIndexes(), err
 		},
 		Callers: func(ctx context.Context) ([]*api.CallerRule, error) {

@@ -117,5 +117,5 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.background(indexes.Keep, indexes.SweepReported, indexes.SweepHeld)
 	inc.jobs = jobs
 	inc.background(func(ctx context.Context) { inc.finishRecovery(ctx, protocol) })
-	inc.startConsole(keeper, backups, archives, indexes)
+	inc.startConsole(keeper, backups, archives)
 }
