@@ -56,7 +56,7 @@ func TestCutOffHolderGivesUpItsCommitsWhenItStepsDown(t *testing.T) {
 func TestCutOffHolderServesNoStaleRead(t *testing.T) {
 	// One run in two passes by luck even if the holder ignores its support.
 	for range 20 {
-		Run(t, 3, func(c *Cluster) {
+		RunOnSupport(t, 3, func(c *Cluster) {
 			time.Sleep(time.Second)
 			c.Must(Put("k", "old"))
 			// With its wall clock behind, the holder has yet to reach its ceiling when its support lapses.

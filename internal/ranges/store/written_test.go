@@ -76,7 +76,7 @@ func TestReadsFromBeforeAWrittenPartConflict(t *testing.T) {
 
 // X15, P5: a part that came after the get, and was aborted, has its vote below a commit from before the get.
 func TestGetDoesNotPassBelowAWrittenPart(t *testing.T) {
-	Run(t, 3, func(c *Cluster) {
+	play := func(c *Cluster) {
 		startChains(c)
 		prepare := func(value string) (resolve func(hlc.Timestamp), vote hlc.Timestamp) {
 			now := uint64(time.Now().UnixNano())
@@ -97,7 +97,9 @@ func TestGetDoesNotPassBelowAWrittenPart(t *testing.T) {
 		late(0)
 		acknowledged(commit)
 		require.Equal(t, "2", Value(<-read))
-	})
+	}
+	Run(t, 3, play)
+	RunOnSupport(t, 3, play) // There the get need not wait for a permit that reaches the commit's time.
 }
 
 // X15: no follower hears of the resolution.
