@@ -1,7 +1,20 @@
 package replica
 
+import "time"
+
 // A handoff has two syncs and three messages in a row. Each costs CPU if it goes at once, and a few milliseconds if it
 // keeps to the store's beat. So a handoff is urgent only once a request waits for it, which may be at any step.
+
+// A range is busy if it has served busyRequests in its term, and one for each busyGap.
+const busyRequests, busyGap = 16, 8 * time.Millisecond
+
+// hurryIfBusy makes a handoff urgent from its start if a request is sure to come. An order that has missed its packet leaves
+// only with the vote, and the two stores then sync one after the other.
+func (r *Replica) hurryIfBusy(now time.Duration) {
+	if served := r.traffic.requests.Load() - r.lead.requests; served >= busyRequests && time.Duration(served)*busyGap >= now-r.lead.began {
+		r.urgent.Store(true)
+	}
+}
 
 // hurrySync brings on the sync that an urgent replica waits for, even if it was not urgent when it wrote.
 func (r *Replica) hurrySync(outgoing *Outgoing) {

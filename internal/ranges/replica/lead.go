@@ -60,6 +60,8 @@ type leadership struct {
 	idlePolls int
 	// excused is the time that its loop has lost, and slowestRound the longest backlog of its voters before it served.
 	excused, slowestRound time.Duration
+	// requests is how many the replica had served before.
+	requests uint64
 	// outpacedAt is the last sync that a commit was found to wait for.
 	outpacedAt uint64
 	// began is when the term did, and repeated when a claim or a probe last was.
@@ -126,6 +128,7 @@ func (r *Replica) elected(term uint64) {
 	r.lead.ordered, r.election = r.election.orderedTerm == term, election{ledTerm: term}
 	r.trust.term, r.lead.Zones = term, r.env.Zones
 	r.lead.hurried, r.lead.first, r.ousting.candidate = r.Urgent(), r.group.LastIndex()+1, 0
+	r.lead.requests = r.traffic.requests.Load()
 	r.allowHedges()
 	r.requirePermits()
 	if r.ballot.sealedTerm == term {
@@ -340,6 +343,7 @@ func (r *Replica) proposeQueued(now time.Duration) {
 	}
 	if to := proposals[len(proposals)-1].Command.GetReleaseTo(); to != 0 {
 		r.lead.handingOff, r.lead.deadline = true, now+handoffTime
+		r.hurryIfBusy(now)
 		if r.group.Transfer(r.desc().ReplicaOn(to).Serial) {
 			r.noteRole()
 			r.election.awaitSuccessor(now)

@@ -65,6 +65,14 @@ func (r *Replica) holdsAgainst(route *wire.Route, c *holder.Call) bool {
 	return true
 }
 
+// leftOut reports whether a call has waited for a while at a replica that knows no holder, and hears the store that the call has missed.
+// The replica may have only just returned, and the others know better. It may be called on any goroutine.
+func (r *Replica) leftOut(route *wire.Route, c *holder.Call) bool {
+	now, missed := r.env.Mono(), c.Request.Silent
+	return missed != 0 && route.Holder == 0 && c.Began != 0 && now >= c.Began+pollTime && r.env.Permits.On() &&
+		r.env.Permits.HeardSince(missed, now-leastSilence)
+}
+
 // suspect ousts a store if it turns out to be silent. The replica stands itself if it has a standing, and otherwise asks the others to.
 // It may be called on any goroutine.
 func (r *Replica) suspect(store wire.StoreID, least lease.Standing) {

@@ -297,7 +297,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 			return holder.Wait{}
 		}
 	}
-	if r.staysCutOff(v.route.Range) {
+	if r.staysCutOff(v.route.Range) || r.leftOut(v.route, c) {
 		return sendAway(c, v.route.Range)
 	}
 	if (v.route.Holder == r.env.Store || v.leaving) && c.Request.TransferLease == nil && !r.Urgent() {

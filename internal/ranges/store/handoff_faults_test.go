@@ -130,3 +130,43 @@ func TestNoHandoffToAStoreWhoseLoopsAreLate(t *testing.T) {
 		require.Equal(c.T, wire.StoreID(2), c.Route("k").Holder)
 	})
 }
+
+// The holder's claim to the store that has returned is still waiting for its turn.
+func TestReplicaThatKnowsNoHolderDoesNotKeepACallForOneThatItHears(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		c.Split("m")
+		id := c.Route("k").Range.Id
+		c.Cut(3, true)
+		time.Sleep(3 * time.Second)
+		c.SetFilter(func(_, to wire.StoreID, m *wire.RangeMessage) bool { return to != 3 || m.Range != id })
+		c.Cut(3, false)
+		time.Sleep(time.Second)
+		call := c.Start(3, against(1, Put("k", "v")))
+		for began := time.Now(); len(call) == 0; time.Sleep(2 * time.Millisecond) {
+			require.Less(c.T, time.Since(began), 100*time.Millisecond)
+			c.Must(Put("m", "v"))
+		}
+		require.True(c.T, (<-call).Redirect)
+	})
+}
+
+func TestHandoffIsUrgentFromItsStartOnlyInABusyRange(t *testing.T) {
+	for reads, urgent := range map[int]bool{0: false, 100: true} {
+		onPermittedRange(t, 3, func(c *Cluster) {
+			c.Transfer("k", 2)
+			for range reads {
+				c.Must(Get("k", 0))
+			}
+			time.Sleep(100 * time.Millisecond)
+			orders := make(chan bool, 1)
+			c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool {
+				if isRaft(m, raftpb.MsgTimeoutNow) {
+					orders <- m.Urgent
+				}
+				return true
+			})
+			c.Start(2, handOffTo(1))
+			require.Equal(c.T, urgent, <-orders)
+		})
+	}
+}
