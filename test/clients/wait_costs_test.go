@@ -28,11 +28,14 @@ func (c *cluster) residentMiB(t *testing.T) (total int) {
 // TestWaitCosts measures what idle waits at one node cost all three, and then how soon some of them get their versions.
 func TestWaitCosts(t *testing.T) {
 	measuring(t)
-	const waits, woken, hour = 10_000, 500, 3_600_000
+	const woken, hour = 500, 3_600_000
 	for _, l := range allLanguages {
 		t.Run(l.name, func(t *testing.T) {
 			c, d := startCluster(t, 3), startDriver(t, l)
-			endpoints := c.addresses(d)
+			endpoints, waits := c.addresses(d), 10_000
+			if d.http { // Each takes a connection, of which a node that may open 20,000 files has 6,500.
+				waits = 5000
+			}
 			if l != golang {
 				endpoints = endpoints[:1]
 			}
@@ -49,7 +52,7 @@ func TestWaitCosts(t *testing.T) {
 			waiting, key := make([]*talk, waits), func(i int) []byte { return fmt.Append(nil, "page/", i) }
 			for i := range waiting {
 				waiting[i] = db.start("wait", key(i), uint64(began), hour)
-				time.Sleep(200 * time.Microsecond)
+				time.Sleep(time.Millisecond)
 			}
 			cores, mib := idle()
 			// A commit's timestamp is taken before it is replicated, so the first delay includes the write itself.
