@@ -96,7 +96,7 @@ type Call struct {
 	Lookup *LookupRequest `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	// One page, answered with history and stamp.
 	History *HistoryRequest `protobuf:"bytes,76,opt,name=history,proto3" json:"history,omitempty"`
-	// Answered with wait, at the latest a second before the call's time is up.
+	// Answered with wait, at the latest after a minute, or a second before the call's time is up.
 	Wait *WaitRequest `protobuf:"bytes,77,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Answered with fingerprint.
 	Fingerprint   *CountRequest `protobuf:"bytes,78,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`

@@ -196,7 +196,7 @@ export class Transport {
       if (unfinished !== "" || (!response.ok && response.status !== 404)) throw new Error(`status ${response.status}, cut short`);
     } catch (cause) {
       const error = classify(cause, node, sent);
-      if (node && cause === timeUp) this.nodes.givenUp(node, waitingSince === undefined ? 0 : signal?.aborted ? performance.now() - waitingSince : Infinity);
+      if (node && cause === timeUp) this.nodes.givenUp(node, waitingSince === undefined || (waits && signal?.aborted) ? 0 : signal?.aborted ? performance.now() - waitingSince : Infinity);
       else if (node && error !== cause) this.nodes.lost(node);
       else if (node && passes(error)) this.nodes.leave(node);
       throw error instanceof NotUpgraded && json.stamp && this.nodes.onlyOldOnesAnswer ? new Unchecked() : error;

@@ -59,7 +59,7 @@ func (c *cluster) gets(done <-chan waited, want waybill.Row) {
 func (c *cluster) holderOf(key []byte) int {
 	for r, err := range c.db.Ranges(c.ctx, waybill.Prefix(string(key))) {
 		require.NoError(c.t, err)
-		return int(r.Leaseholder) - 1
+		return r.Leaseholder - 1
 	}
 	panic("no range")
 }

@@ -50,7 +50,8 @@ func (s *Server) Watch(stream grpc.BidiStreamingServer[wire.WatchRequest, wire.W
 		resp := &wire.WatchResponse{}
 		select {
 		case req := <-requests:
-			if w.take(ctx, req, resp); len(req.Begin) == 0 {
+			w.take(ctx, req, resp)
+			if len(req.Begin) == 0 {
 				continue
 			}
 		case <-w.news:
@@ -85,7 +86,8 @@ type servedWatches struct {
 
 func (w *servedWatches) take(ctx context.Context, req *wire.WatchRequest, resp *wire.WatchResponse) {
 	for _, watch := range req.Begin {
-		if w.drop(watch.Id); w.begin(ctx, watch.Id, watch.Key) {
+		w.drop(watch.Id)
+		if w.begin(ctx, watch.Id, watch.Key) {
 			resp.Begun = append(resp.Begun, watch.Id)
 		} else {
 			resp.Ended = append(resp.Ended, watch.Id)

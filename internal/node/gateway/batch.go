@@ -208,7 +208,7 @@ func (b *batchStream) start(call *api.Call, m *message, wait time.Duration) {
 		defer cancel()
 		sitOut(ctx, wait) // If ctx has ended, the call fails with that.
 		h := holding{service: b.service}
-		if call.Wait != nil { // It may last for hours, so it does not keep its message's budget.
+		if call.Wait != nil { // It may last for a minute, so it does not keep its message's budget.
 			m.done()
 		}
 		answer, err := h.call(ctx, call)

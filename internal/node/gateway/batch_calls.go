@@ -52,6 +52,8 @@ func (h *holding) callOnce(ctx context.Context, call *api.Call) (*api.Answer, er
 		resp, err := h.history(ctx, call.History)
 		return &api.Answer{History: resp, Stamp: resp.GetStamp()}, err
 	case call.Wait != nil:
+		ctx, cancel := context.WithTimeout(ctx, longestBatchedWait+waitMargin)
+		defer cancel()
 		resp, err := h.wait(ctx, call.Wait)
 		return &api.Answer{Wait: resp}, err
 	case call.Txn != nil:

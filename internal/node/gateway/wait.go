@@ -13,6 +13,8 @@ import (
 const (
 	// waitMargin is the time that a wait leaves for its last read and its answer.
 	waitMargin = time.Second
+	// longestBatchedWait bounds what a wait holds after its caller has given it up, which the batched stream cannot say.
+	longestBatchedWait = time.Minute
 	// waitBeatEvery is long, since each of thousands of waits over HTTP has a connection of its own.
 	waitBeatEvery = 3 * time.Second
 )

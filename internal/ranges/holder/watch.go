@@ -27,7 +27,8 @@ func (h *Holder) Watch(key []byte, ended func()) (cancel func()) {
 	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if delete(c.watches[name], &ended); len(c.watches[name]) == 0 {
+		delete(c.watches[name], &ended)
+		if len(c.watches[name]) == 0 {
 			delete(c.watches, name)
 		}
 	}

@@ -30,7 +30,7 @@ async def wait(calls: Calls, key: data.Bytes, after: data.Time, unproven: bool, 
         answer = (await calls.ask(deadline, request.key, wait=request)).wait
         if answer.HasField("version"):
             return data.version_of(request.key, answer.version)
-        if deadline.left() < 2 * _MARGIN:  # Otherwise the time was too long for one call.
+        if deadline.left() <= _MARGIN:  # A node holds one call for a minute at most.
             return None
 
 

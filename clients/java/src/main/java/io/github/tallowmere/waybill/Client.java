@@ -117,12 +117,12 @@ public final class Client extends Reader implements AutoCloseable {
 
   private Optional<Change.Version> waitFor(Kv.WaitRequest.Builder request) {
     var deadline = new Deadline(timeout.plus(WAIT_MARGIN), nodes.nodeTimeout);
-    do { // The time may be too long for one call.
+    do { // A node holds one call for a minute at most.
       var answer = nodes.ask(deadline, request.getKey(), Call.newBuilder().setWait(request), request.getStamp()).getWait();
       if (answer.hasVersion()) {
         return Optional.of(Change.Version.of(request.getKey(), answer.getVersion()));
       }
-    } while (deadline.left() >= 2 * WAIT_MARGIN.toNanos());
+    } while (deadline.left() > WAIT_MARGIN.toNanos());
     return Optional.empty();
   }
 
