@@ -8,7 +8,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Answer(_message.Message):
-    __slots__ = ["again", "count", "cursor", "error", "fingerprint", "hint", "history", "id", "lookup", "rest", "rows", "stamp", "status", "timestamp", "txn", "txn_id", "wait"]
+    __slots__ = ["again", "count", "cursor", "error", "fingerprint", "hint", "history", "id", "lookup", "rest", "rows", "stamp", "status", "times", "timestamp", "txn", "txn_id", "wait"]
+    class TimesEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: float
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[float] = ...) -> None: ...
     AGAIN_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
@@ -23,6 +30,7 @@ class Answer(_message.Message):
     STAMP_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    TIMES_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     TXN_ID_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
@@ -39,11 +47,12 @@ class Answer(_message.Message):
     rows: _containers.RepeatedCompositeFieldContainer[_kv_pb2.KeyValue]
     stamp: str
     status: _kv_pb2.TxnStatusResponse
+    times: _containers.ScalarMap[str, float]
     timestamp: int
     txn: _kv_pb2.TxnResponse
     txn_id: str
     wait: _kv_pb2.WaitResponse
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ..., stamp: _Optional[str] = ..., lookup: _Optional[_Union[_kv_pb2.LookupResponse, _Mapping]] = ..., history: _Optional[_Union[_kv_pb2.HistoryResponse, _Mapping]] = ..., wait: _Optional[_Union[_kv_pb2.WaitResponse, _Mapping]] = ..., fingerprint: _Optional[_Union[_kv_pb2.FingerprintResponse, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ..., rows: _Optional[_Iterable[_Union[_kv_pb2.KeyValue, _Mapping]]] = ..., timestamp: _Optional[int] = ..., rest: _Optional[_Union[_kv_pb2.KeySpan, _Mapping]] = ..., count: _Optional[int] = ..., txn: _Optional[_Union[_kv_pb2.TxnResponse, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusResponse, _Mapping]] = ..., cursor: _Optional[str] = ..., txn_id: _Optional[str] = ..., again: bool = ..., hint: _Optional[_Union[Hint, _Mapping]] = ..., stamp: _Optional[str] = ..., lookup: _Optional[_Union[_kv_pb2.LookupResponse, _Mapping]] = ..., times: _Optional[_Mapping[str, float]] = ..., history: _Optional[_Union[_kv_pb2.HistoryResponse, _Mapping]] = ..., wait: _Optional[_Union[_kv_pb2.WaitResponse, _Mapping]] = ..., fingerprint: _Optional[_Union[_kv_pb2.FingerprintResponse, _Mapping]] = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ["answers", "beat", "cluster", "given_up", "id_space", "last_piece", "node", "piece", "stamps"]
@@ -82,7 +91,7 @@ class Beat(_message.Message):
     def __init__(self, last_call: _Optional[int] = ..., receiving: bool = ..., cut_off: bool = ..., retired: bool = ..., transactions: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ["count", "cursor", "fingerprint", "get", "hedge", "hint", "history", "id", "lookup", "now", "scan", "status", "step", "timeout_ms", "txn", "wait"]
+    __slots__ = ["count", "cursor", "fingerprint", "get", "hedge", "hint", "history", "id", "lookup", "now", "scan", "status", "step", "timed", "timeout_ms", "txn", "wait"]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +105,7 @@ class Call(_message.Message):
     SCAN_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
+    TIMED_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
@@ -112,10 +122,11 @@ class Call(_message.Message):
     scan: _kv_pb2.ScanRequest
     status: _kv_pb2.TxnStatusRequest
     step: Step
+    timed: bool
     timeout_ms: int
     txn: _kv_pb2.TxnRequest
     wait: _kv_pb2.WaitRequest
-    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., hint: bool = ..., hedge: bool = ..., get: _Optional[_Union[_kv_pb2.GetRequest, _Mapping]] = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., count: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ..., txn: _Optional[_Union[_kv_pb2.TxnRequest, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusRequest, _Mapping]] = ..., now: _Optional[_Union[_kv_pb2.NowRequest, _Mapping]] = ..., cursor: _Optional[_Union[CursorRequest, _Mapping]] = ..., step: _Optional[_Union[Step, _Mapping]] = ..., lookup: _Optional[_Union[_kv_pb2.LookupRequest, _Mapping]] = ..., history: _Optional[_Union[_kv_pb2.HistoryRequest, _Mapping]] = ..., wait: _Optional[_Union[_kv_pb2.WaitRequest, _Mapping]] = ..., fingerprint: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., hint: bool = ..., hedge: bool = ..., timed: bool = ..., get: _Optional[_Union[_kv_pb2.GetRequest, _Mapping]] = ..., scan: _Optional[_Union[_kv_pb2.ScanRequest, _Mapping]] = ..., count: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ..., txn: _Optional[_Union[_kv_pb2.TxnRequest, _Mapping]] = ..., status: _Optional[_Union[_kv_pb2.TxnStatusRequest, _Mapping]] = ..., now: _Optional[_Union[_kv_pb2.NowRequest, _Mapping]] = ..., cursor: _Optional[_Union[CursorRequest, _Mapping]] = ..., step: _Optional[_Union[Step, _Mapping]] = ..., lookup: _Optional[_Union[_kv_pb2.LookupRequest, _Mapping]] = ..., history: _Optional[_Union[_kv_pb2.HistoryRequest, _Mapping]] = ..., wait: _Optional[_Union[_kv_pb2.WaitRequest, _Mapping]] = ..., fingerprint: _Optional[_Union[_kv_pb2.CountRequest, _Mapping]] = ...) -> None: ...
 
 class Calls(_message.Message):
     __slots__ = ["calls"]
