@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
 // Notes pass between busy stores every few milliseconds, and apart from their loops. So they also say how late those are.
@@ -12,6 +13,7 @@ const (
 	// leastBacklog is the least that is told. Any iteration of a busy loop may take so long.
 	leastBacklog = 10 * time.Millisecond
 	// A backlog that a store has told counts until it tells a shorter one. That waits for as long as the backlog was, and for backlogLasts.
+	// If no note gets through, it counts only for a period of support more.
 	backlogLasts = 100 * time.Millisecond
 	// A store that is asked about, and has sent no note for askGap, is hailed.
 	askGap = 250 * time.Millisecond
@@ -25,7 +27,7 @@ func (b *Book) Backlog(store wire.StoreID) time.Duration {
 	if store == b.cfg.Self {
 		return b.ownBacklog()
 	}
-	if told := b.With(store).backlog.Load(); told != nil && b.On() {
+	if told := b.With(store).backlog.Load(); told != nil && b.On() && b.cfg.Mono() < told.until+liveness.Period {
 		b.AskAfter(store)
 		return told.length
 	}

@@ -52,6 +52,9 @@ func (r *Replica) cannotCommit(now time.Duration) bool {
 			s.gained = now
 		}
 	}
+	if now >= s.gained+stallTime && r.othersBacklog() >= stallTime {
+		s.gained = now // The entries may well have arrived, and no other leader's would fare better.
+	}
 	others := func(store wire.StoreID) bool { return store != r.env.Store && r.inTouch(store) }
 	if now < max(s.gained+stallPatience, s.excused) || !lease.Majority(r.desc(), others) {
 		return false

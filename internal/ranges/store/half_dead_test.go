@@ -104,3 +104,33 @@ func TestHolderIsReplacedSoonAfterAFollowersRestart(t *testing.T) {
 		require.Less(c.T, timed(func() { insist(c, 1, 2, Put("k", "new")) }), 250*time.Millisecond)
 	})
 }
+
+// holdUpLoops keeps the loops of some followers of store 1 busy with a key's range.
+func holdUpLoops(c *Cluster, key string, d time.Duration, followers ...wire.StoreID) {
+	route, until := c.Route(key), time.Now().Add(d)
+	c.SetFilter(func(_, _ wire.StoreID, m *wire.RangeMessage) bool {
+		if m.Range == route.Range.Id && m.Kind == wire.RangeMessage_BACKING {
+			time.Sleep(time.Until(until))
+		}
+		return true
+	})
+	for _, id := range followers {
+		c.Store(id).Deliver(1, []*wire.RangeMessage{{
+			Kind: wire.RangeMessage_CLAIM, Range: route.Range.Id, Term: route.Term, From: route.Range.ReplicaOn(1).Serial, To: route.Range.ReplicaOn(id).Serial,
+		}})
+	}
+}
+
+// A node that has given leases up so counts as slow for a minute, and its operator is told to check the network (bug 2723).
+func TestHolderIsNotBlamedForItsFollowersBacklogs(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		holdUpLoops(c, "k", 8*time.Second, 2, 3)
+		write := c.Start(1, Put("k", "new"))
+		for range 40 {
+			time.Sleep(200 * time.Millisecond)
+			c.Must(Get("j", 0))
+		}
+		require.NoError(c.T, (<-write).Err())
+		require.Zero(c.T, c.Store(1).Stalls())
+	})
+}

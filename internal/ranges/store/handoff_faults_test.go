@@ -109,17 +109,7 @@ func TestNoHandoffToAStoreWhoseLoopsAreLate(t *testing.T) {
 	onPermittedRange(t, 3, func(c *Cluster) {
 		c.Split("m")
 		c.Must(Put("m", "v"))
-		busy := c.Route("m").Range.Id
-		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
-			if from == 2 && m.Range == busy && m.Kind == wire.RangeMessage_BACKING {
-				time.Sleep(200 * time.Millisecond) // on its loop
-			}
-			return true
-		})
-		d := c.Route("m")
-		c.Store(2).Deliver(1, []*wire.RangeMessage{{
-			Kind: wire.RangeMessage_CLAIM, Range: busy, Term: d.Term, From: d.Range.ReplicaOn(1).Serial, To: d.Range.ReplicaOn(2).Serial,
-		}})
+		holdUpLoops(c, "m", 200*time.Millisecond, 2)
 		time.Sleep(90 * time.Millisecond)
 		c.Must(Get("k", 0)) // The permits that this asks for bring the news.
 		time.Sleep(time.Millisecond)
