@@ -77,6 +77,8 @@ type Call struct {
 	Hint bool `protobuf:"varint,3,opt,name=hint,proto3" json:"hint,omitempty"`
 	// The read has gone to another node too, which is late. It is refused in place of a large answer, which would cross the network twice.
 	Hedge bool `protobuf:"varint,12,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	// The caller traces the call, and wants its times. For a transaction, the first step decides. A node before protocol 7 ignores it.
+	Timed bool `protobuf:"varint,130,opt,name=timed,proto3" json:"timed,omitempty"`
 	// Answered with rows and timestamp. Unlike KV.Get's, that timestamp is not one to begin a transaction with.
 	Get *GetRequest `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	// One page, answered with rows, timestamp and perhaps rest. It takes no with_cursor.
@@ -158,6 +160,13 @@ func (x *Call) GetHint() bool {
 func (x *Call) GetHedge() bool {
 	if x != nil {
 		return x.Hedge
+	}
+	return false
+}
+
+func (x *Call) GetTimed() bool {
+	if x != nil {
+		return x.Timed
 	}
 	return false
 }
@@ -656,8 +665,10 @@ type Answer struct {
 	Hint  *Hint `protobuf:"bytes,12,opt,name=hint,proto3" json:"hint,omitempty"`
 	// Goes with the timestamp of a scan, a now or a cursor, and with the as_of of a get or a count.
 	// A step needs none, since its transaction stays with this node.
-	Stamp         string               `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Lookup        *LookupResponse      `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	Stamp  string          `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Lookup *LookupResponse `protobuf:"bytes,75,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	// For a call that is timed: what leaseholders have spent on it, in milliseconds, by the names of a span's attributes.
+	Times         map[string]float64   `protobuf:"bytes,130,rep,name=times,proto3" json:"times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	History       *HistoryResponse     `protobuf:"bytes,76,opt,name=history,proto3" json:"history,omitempty"`
 	Wait          *WaitResponse        `protobuf:"bytes,77,opt,name=wait,proto3" json:"wait,omitempty"`
 	Fingerprint   *FingerprintResponse `protobuf:"bytes,78,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -793,6 +804,13 @@ func (x *Answer) GetLookup() *LookupResponse {
 	return nil
 }
 
+func (x *Answer) GetTimes() map[string]float64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
 func (x *Answer) GetHistory() *HistoryResponse {
 	if x != nil {
 		return x.History
@@ -874,13 +892,14 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x0fapi/batch.proto\x12\n" +
 	"waybill.v1\x1a\x0fapi/error.proto\x1a\fapi/kv.proto\"/\n" +
 	"\x05Calls\x12&\n" +
-	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\x9b\x05\n" +
+	"\x05calls\x18\x01 \x03(\v2\x10.waybill.v1.CallR\x05calls\"\xb2\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x12\n" +
 	"\x04hint\x18\x03 \x01(\bR\x04hint\x12\x14\n" +
-	"\x05hedge\x18\f \x01(\bR\x05hedge\x12(\n" +
+	"\x05hedge\x18\f \x01(\bR\x05hedge\x12\x15\n" +
+	"\x05timed\x18\x82\x01 \x01(\bR\x05timed\x12(\n" +
 	"\x03get\x18\x04 \x01(\v2\x16.waybill.v1.GetRequestR\x03get\x12+\n" +
 	"\x04scan\x18\x05 \x01(\v2\x17.waybill.v1.ScanRequestR\x04scan\x12.\n" +
 	"\x05count\x18\x06 \x01(\v2\x18.waybill.v1.CountRequestR\x05count\x12(\n" +
@@ -926,7 +945,7 @@ const file_api_batch_proto_rawDesc = "" +
 	"\treceiving\x18\x02 \x01(\bR\treceiving\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\bR\x06cutOff\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\"\n" +
-	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\x87\x05\n" +
+	"\ftransactions\x18\x05 \x01(\rR\ftransactions\"\xf7\x05\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.waybill.v1.ErrorR\x05error\x12(\n" +
@@ -942,10 +961,15 @@ const file_api_batch_proto_rawDesc = "" +
 	"\x05again\x18\v \x01(\bR\x05again\x12$\n" +
 	"\x04hint\x18\f \x01(\v2\x10.waybill.v1.HintR\x04hint\x12\x14\n" +
 	"\x05stamp\x18\r \x01(\tR\x05stamp\x122\n" +
-	"\x06lookup\x18K \x01(\v2\x1a.waybill.v1.LookupResponseR\x06lookup\x125\n" +
+	"\x06lookup\x18K \x01(\v2\x1a.waybill.v1.LookupResponseR\x06lookup\x124\n" +
+	"\x05times\x18\x82\x01 \x03(\v2\x1d.waybill.v1.Answer.TimesEntryR\x05times\x125\n" +
 	"\ahistory\x18L \x01(\v2\x1b.waybill.v1.HistoryResponseR\ahistory\x12,\n" +
 	"\x04wait\x18M \x01(\v2\x18.waybill.v1.WaitResponseR\x04wait\x12A\n" +
-	"\vfingerprint\x18N \x01(\v2\x1f.waybill.v1.FingerprintResponseR\vfingerprint\"C\n" +
+	"\vfingerprint\x18N \x01(\v2\x1f.waybill.v1.FingerprintResponseR\vfingerprint\x1a8\n" +
+	"\n" +
+	"TimesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"C\n" +
 	"\x04Hint\x12'\n" +
 	"\x04span\x18\x01 \x01(\v2\x13.waybill.v1.KeySpanR\x04span\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node2=\n" +
@@ -964,7 +988,7 @@ func file_api_batch_proto_rawDescGZIP() []byte {
 	return file_api_batch_proto_rawDescData
 }
 
-var file_api_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_batch_proto_goTypes = []any{
 	(*Calls)(nil),               // 0: waybill.v1.Calls
 	(*Call)(nil),                // 1: waybill.v1.Call
@@ -974,64 +998,66 @@ var file_api_batch_proto_goTypes = []any{
 	(*Beat)(nil),                // 5: waybill.v1.Beat
 	(*Answer)(nil),              // 6: waybill.v1.Answer
 	(*Hint)(nil),                // 7: waybill.v1.Hint
-	(*GetRequest)(nil),          // 8: waybill.v1.GetRequest
-	(*ScanRequest)(nil),         // 9: waybill.v1.ScanRequest
-	(*CountRequest)(nil),        // 10: waybill.v1.CountRequest
-	(*TxnRequest)(nil),          // 11: waybill.v1.TxnRequest
-	(*TxnStatusRequest)(nil),    // 12: waybill.v1.TxnStatusRequest
-	(*NowRequest)(nil),          // 13: waybill.v1.NowRequest
-	(*LookupRequest)(nil),       // 14: waybill.v1.LookupRequest
-	(*HistoryRequest)(nil),      // 15: waybill.v1.HistoryRequest
-	(*WaitRequest)(nil),         // 16: waybill.v1.WaitRequest
-	(*KeySpan)(nil),             // 17: waybill.v1.KeySpan
-	(*TxnRequest_Write)(nil),    // 18: waybill.v1.TxnRequest.Write
-	(*Error)(nil),               // 19: waybill.v1.Error
-	(*KeyValue)(nil),            // 20: waybill.v1.KeyValue
-	(*TxnResponse)(nil),         // 21: waybill.v1.TxnResponse
-	(*TxnStatusResponse)(nil),   // 22: waybill.v1.TxnStatusResponse
-	(*LookupResponse)(nil),      // 23: waybill.v1.LookupResponse
-	(*HistoryResponse)(nil),     // 24: waybill.v1.HistoryResponse
-	(*WaitResponse)(nil),        // 25: waybill.v1.WaitResponse
-	(*FingerprintResponse)(nil), // 26: waybill.v1.FingerprintResponse
+	nil,                         // 8: waybill.v1.Answer.TimesEntry
+	(*GetRequest)(nil),          // 9: waybill.v1.GetRequest
+	(*ScanRequest)(nil),         // 10: waybill.v1.ScanRequest
+	(*CountRequest)(nil),        // 11: waybill.v1.CountRequest
+	(*TxnRequest)(nil),          // 12: waybill.v1.TxnRequest
+	(*TxnStatusRequest)(nil),    // 13: waybill.v1.TxnStatusRequest
+	(*NowRequest)(nil),          // 14: waybill.v1.NowRequest
+	(*LookupRequest)(nil),       // 15: waybill.v1.LookupRequest
+	(*HistoryRequest)(nil),      // 16: waybill.v1.HistoryRequest
+	(*WaitRequest)(nil),         // 17: waybill.v1.WaitRequest
+	(*KeySpan)(nil),             // 18: waybill.v1.KeySpan
+	(*TxnRequest_Write)(nil),    // 19: waybill.v1.TxnRequest.Write
+	(*Error)(nil),               // 20: waybill.v1.Error
+	(*KeyValue)(nil),            // 21: waybill.v1.KeyValue
+	(*TxnResponse)(nil),         // 22: waybill.v1.TxnResponse
+	(*TxnStatusResponse)(nil),   // 23: waybill.v1.TxnStatusResponse
+	(*LookupResponse)(nil),      // 24: waybill.v1.LookupResponse
+	(*HistoryResponse)(nil),     // 25: waybill.v1.HistoryResponse
+	(*WaitResponse)(nil),        // 26: waybill.v1.WaitResponse
+	(*FingerprintResponse)(nil), // 27: waybill.v1.FingerprintResponse
 }
 var file_api_batch_proto_depIdxs = []int32{
 	1,  // 0: waybill.v1.Calls.calls:type_name -> waybill.v1.Call
-	8,  // 1: waybill.v1.Call.get:type_name -> waybill.v1.GetRequest
-	9,  // 2: waybill.v1.Call.scan:type_name -> waybill.v1.ScanRequest
-	10, // 3: waybill.v1.Call.count:type_name -> waybill.v1.CountRequest
-	11, // 4: waybill.v1.Call.txn:type_name -> waybill.v1.TxnRequest
-	12, // 5: waybill.v1.Call.status:type_name -> waybill.v1.TxnStatusRequest
-	13, // 6: waybill.v1.Call.now:type_name -> waybill.v1.NowRequest
+	9,  // 1: waybill.v1.Call.get:type_name -> waybill.v1.GetRequest
+	10, // 2: waybill.v1.Call.scan:type_name -> waybill.v1.ScanRequest
+	11, // 3: waybill.v1.Call.count:type_name -> waybill.v1.CountRequest
+	12, // 4: waybill.v1.Call.txn:type_name -> waybill.v1.TxnRequest
+	13, // 5: waybill.v1.Call.status:type_name -> waybill.v1.TxnStatusRequest
+	14, // 6: waybill.v1.Call.now:type_name -> waybill.v1.NowRequest
 	2,  // 7: waybill.v1.Call.cursor:type_name -> waybill.v1.CursorRequest
 	3,  // 8: waybill.v1.Call.step:type_name -> waybill.v1.Step
-	14, // 9: waybill.v1.Call.lookup:type_name -> waybill.v1.LookupRequest
-	15, // 10: waybill.v1.Call.history:type_name -> waybill.v1.HistoryRequest
-	16, // 11: waybill.v1.Call.wait:type_name -> waybill.v1.WaitRequest
-	10, // 12: waybill.v1.Call.fingerprint:type_name -> waybill.v1.CountRequest
-	17, // 13: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
-	18, // 14: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
-	9,  // 15: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
-	14, // 16: waybill.v1.Step.lookup:type_name -> waybill.v1.LookupRequest
+	15, // 9: waybill.v1.Call.lookup:type_name -> waybill.v1.LookupRequest
+	16, // 10: waybill.v1.Call.history:type_name -> waybill.v1.HistoryRequest
+	17, // 11: waybill.v1.Call.wait:type_name -> waybill.v1.WaitRequest
+	11, // 12: waybill.v1.Call.fingerprint:type_name -> waybill.v1.CountRequest
+	18, // 13: waybill.v1.CursorRequest.span:type_name -> waybill.v1.KeySpan
+	19, // 14: waybill.v1.Step.writes:type_name -> waybill.v1.TxnRequest.Write
+	10, // 15: waybill.v1.Step.scan:type_name -> waybill.v1.ScanRequest
+	15, // 16: waybill.v1.Step.lookup:type_name -> waybill.v1.LookupRequest
 	6,  // 17: waybill.v1.Answers.answers:type_name -> waybill.v1.Answer
 	5,  // 18: waybill.v1.Answers.beat:type_name -> waybill.v1.Beat
-	19, // 19: waybill.v1.Answer.error:type_name -> waybill.v1.Error
-	20, // 20: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
-	17, // 21: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
-	21, // 22: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
-	22, // 23: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
+	20, // 19: waybill.v1.Answer.error:type_name -> waybill.v1.Error
+	21, // 20: waybill.v1.Answer.rows:type_name -> waybill.v1.KeyValue
+	18, // 21: waybill.v1.Answer.rest:type_name -> waybill.v1.KeySpan
+	22, // 22: waybill.v1.Answer.txn:type_name -> waybill.v1.TxnResponse
+	23, // 23: waybill.v1.Answer.status:type_name -> waybill.v1.TxnStatusResponse
 	7,  // 24: waybill.v1.Answer.hint:type_name -> waybill.v1.Hint
-	23, // 25: waybill.v1.Answer.lookup:type_name -> waybill.v1.LookupResponse
-	24, // 26: waybill.v1.Answer.history:type_name -> waybill.v1.HistoryResponse
-	25, // 27: waybill.v1.Answer.wait:type_name -> waybill.v1.WaitResponse
-	26, // 28: waybill.v1.Answer.fingerprint:type_name -> waybill.v1.FingerprintResponse
-	17, // 29: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
-	0,  // 30: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
-	4,  // 31: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
-	31, // [31:32] is the sub-list for method output_type
-	30, // [30:31] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	24, // 25: waybill.v1.Answer.lookup:type_name -> waybill.v1.LookupResponse
+	8,  // 26: waybill.v1.Answer.times:type_name -> waybill.v1.Answer.TimesEntry
+	25, // 27: waybill.v1.Answer.history:type_name -> waybill.v1.HistoryResponse
+	26, // 28: waybill.v1.Answer.wait:type_name -> waybill.v1.WaitResponse
+	27, // 29: waybill.v1.Answer.fingerprint:type_name -> waybill.v1.FingerprintResponse
+	18, // 30: waybill.v1.Hint.span:type_name -> waybill.v1.KeySpan
+	0,  // 31: waybill.v1.Batch.Stream:input_type -> waybill.v1.Calls
+	4,  // 32: waybill.v1.Batch.Stream:output_type -> waybill.v1.Answers
+	32, // [32:33] is the sub-list for method output_type
+	31, // [31:32] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_batch_proto_init() }
@@ -1047,7 +1073,7 @@ func file_api_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_batch_proto_rawDesc), len(file_api_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

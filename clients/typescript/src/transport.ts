@@ -6,6 +6,7 @@ import { Hedger } from "./hedger.js";
 import { type Node, Nodes } from "./nodes.js";
 import { Stamps } from "./stamps.js";
 import { type ConnectingInit, fetchWithCerts } from "./tls.js";
+import { RequestSpan } from "./tracing.js";
 import { Turns } from "./turns.js";
 
 /** Each handshake takes the program's one thread for a while, so a wave of them would outlast any node's time to answer. */
@@ -156,6 +157,7 @@ export class Transport {
     let reader: ReadableStreamDefaultReader<string> | undefined;
     let sent = false;
     let waitingSince: number | undefined;
+    const span = path === "/v1/get" && body === "{}" ? undefined : RequestSpan.start(path); // A greeting is meant to be refused.
     try {
       if (!this.cluster && this.nodes.all.length > 1) await unlessStopped(this.find(deadline), stop, deadline.leftMs + findingSlackMs, timeUp);
       endHandshake = await this.handshakes?.take(Math.min(deadline.leftMs, longestTimerMs), signal);
@@ -168,6 +170,7 @@ export class Transport {
           "Waybill-Beats": "1",
           ...(expected && { [clusterHeader]: expected }),
           ...(alone && { "Waybill-Any-Time": "1" }),
+          ...(span && { "Waybill-Timed": "1" }),
           ...(idSpace && { [idSpaceHeader]: idSpace }),
           ...(this.mostGivenUp > 0 && { [givenUpHeader]: String(this.mostGivenUp) }),
         },
@@ -191,16 +194,22 @@ export class Transport {
         const texts = (unfinished + chunk.value).split("\n");
         unfinished = texts.pop()!;
         if (texts.length > 0) [waitingSince, beating] = [undefined, false];
-        for (const text of texts) yield { line: parse(text, response), headers: response.headers };
+        for (const text of texts) {
+          const line = parse(text, response);
+          span?.takeTimes(line);
+          yield { line, headers: response.headers };
+        }
       }
       if (unfinished !== "" || (!response.ok && response.status !== 404)) throw new Error(`status ${response.status}, cut short`);
     } catch (cause) {
       const error = classify(cause, node, sent);
+      span?.fail(error.code);
       if (node && cause === timeUp) this.nodes.givenUp(node, waitingSince === undefined || (waits && signal?.aborted) ? 0 : signal?.aborted ? performance.now() - waitingSince : Infinity);
       else if (node && error !== cause) this.nodes.lost(node);
       else if (node && passes(error)) this.nodes.leave(node);
       throw error instanceof NotUpgraded && json.stamp && this.nodes.onlyOldOnesAnswer ? new Unchecked() : error;
     } finally {
+      span?.end();
       endHandshake?.();
       signal?.removeEventListener("abort", cancel);
       reader?.cancel().catch(() => {});

@@ -160,7 +160,7 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 			b.begin(call, m, wait)
 		case call.Step != nil:
 			b.step(call, m)
-		case wait == 0 && b.local.Peek != nil && peekable(call.Get):
+		case wait == 0 && !call.Timed && b.local.Peek != nil && peekable(call.Get):
 			plain = append(plain, call)
 		default:
 			b.start(call, m, wait)
@@ -204,7 +204,7 @@ func (b *batchStream) start(call *api.Call, m *message, wait time.Duration) {
 	m.users.Add(1)
 	b.workers.run(func() {
 		defer open.Release()
-		ctx, cancel := context.WithTimeout(b.ctx, timeoutOf(call))
+		ctx, cancel := context.WithTimeout(timedCall(b.ctx, call), timeoutOf(call))
 		defer cancel()
 		sitOut(ctx, wait) // If ctx has ended, the call fails with that.
 		h := holding{service: b.service}
@@ -215,7 +215,7 @@ func (b *batchStream) start(call *api.Call, m *message, wait time.Duration) {
 		if call.Wait == nil {
 			m.done()
 		}
-		b.answer(call, &h, answer, err)
+		b.answer(call, &h, addTimes(ctx, answer), err)
 	})
 }
 

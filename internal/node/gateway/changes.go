@@ -119,7 +119,7 @@ func (h *holding) httpChanges(w http.ResponseWriter, r *http.Request) error {
 	if !started {
 		return err
 	}
-	endStream(w, err)
+	endStream(r.Context(), w, err)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"strconv"
@@ -42,7 +43,7 @@ func Handler(db *kv.DB, budget *admission.Controller, local Local) http.Handler 
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Waybill-Stamps", "1") // A node before protocol 7 refuses a request that has one.
-		mux.ServeHTTP(w, r)
+		mux.ServeHTTP(w, timedRequest(r))
 	})
 }
 
@@ -167,7 +168,7 @@ func (h *holding) httpCount(w http.ResponseWriter, r *http.Request) error {
 	}
 	resp, err := h.Count(r.Context(), req)
 	if err == nil {
-		reply(w, http.StatusOK, apijson.Object{}.With("rows", resp.Rows))
+		reply(w, http.StatusOK, withTimes(r.Context(), apijson.Object{}.With("rows", resp.Rows)))
 	}
 	return err
 }
@@ -208,16 +209,16 @@ func (h *holding) httpScan(w http.ResponseWriter, r *http.Request) error {
 	if !started {
 		return err
 	}
-	endStream(w, err)
+	endStream(r.Context(), w, err)
 	return nil
 }
 
-func endStream(w http.ResponseWriter, err error) {
+func endStream(ctx context.Context, w http.ResponseWriter, err error) {
 	last := apijson.Object{}.With("done", true)
 	if err != nil {
 		last = apijson.Error(err)
 	}
-	_ = apijson.Write(w, last)
+	_ = apijson.Write(w, withTimes(ctx, last))
 }
 
 func (h *holding) httpTxn(w http.ResponseWriter, r *http.Request) error {
