@@ -28,7 +28,7 @@ The surveys, the planner, the share and the code that carries it out are those o
 
 ## Results
 
-Twenty-four processes shared four cores with their client, on a machine whose load was about 95 on 32 cores, of which the host took 5 to 6. Each of 240 calls a second wrote two new keys in two of 240 ranges,
+Twenty-four processes shared four cores with their client, on a machine whose load was 95 to 130 on 32 cores. The host took 4 to 5 of those in the first three runs, and under one in the others. Each of 240 calls a second wrote two new keys in two of 240 ranges,
 half of them under own IDs, and read one back. Two nodes of one range were killed, and their stores deleted (`TestRecoveryAmongManyNodes`).
 Where the cluster's own ranges were hit, calls under own IDs do not count as those of other ranges.
 
@@ -37,9 +37,12 @@ Where the cluster's own ranges were hit, calls under own IDs do not count as tho
 | 11 | Yes | 22.0 s | 32 s | 3,254 | 0 | 1.3 s, 0.7 s |
 | 7 | No | 23.5 s | 32 s | 6,501 | 0 | 1.6 s, 0.5 s |
 | 17 | Yes | 23.0 s | 37 s | 3,444 | 0 | 1.7 s, 0.8 s |
+| 1 | No | 21.2 s | 31 s | 6,974 | 0 | 1.3 s, 0.2 s |
+| 2 | No | 21.1 s | 30 s | 6,835 | 0 | 0.8 s, 0.1 s |
 
 About 20 s of each is the lost nodes' lease. No write was lost in these runs, so the scenes in simulated time make survivors lag. There no call of another range took half a second.
-Three earlier runs were on a busier machine, two of them at 640 calls a second. Two passed. In the first, at a load of over 200, a call passed its 5 s before any node was lost.
+On the real processes calls were slower during the recovery. The cause was not traced: the lost replicas of all other ranges are rebuilt in that time too, on the same cores.
+Three earlier runs were on a busier machine, at up to 640 calls a second. Two passed. In the first, at a load of over 200, a call passed its 5 s before any node was lost.
 
 A plan for 60,000 ranges on 120 nodes, from made-up surveys of 74 MB, took 19 s of CPU. An index of the replicas by range made that 8 s. One command makes three such plans. No cluster of that size has been tried.
 

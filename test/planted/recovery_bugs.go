@@ -30,7 +30,7 @@ var recoveryBugs = []bug{
 	{
 		"R24", "a recovered range of own IDs takes a repeat before the marks are written",
 		[]edit{{recoveryHolder, "return lost != 0 &&", "return false &&"}},
-		"./test/sim", "TestRecoveryOfTheClustersOwnRangesRevivesNoImportAndAppliesNoRepeat",
+		"./test/sim", "TestRecoveredOwnIDsTakeNoRepeatUntilTheyAreMarked",
 	},
 	{
 		"R24", "an outcome in doubt reads as committed until it is marked",

@@ -48,6 +48,7 @@ func (h byHand) giveUp() {
 			time.Sleep(500 * time.Millisecond) // Gossip overtakes the coordinator.
 		}
 	}
+	time.Sleep(3 * time.Second) // The lost nodes are off, so only the commits in doubt have to end.
 }
 
 // claim returns each survivor's next step, and the one after that.
@@ -344,5 +345,24 @@ func TestRecoveryOutlivesRestartsOfManySurvivors(t *testing.T) {
 		_, err := s.tryRecovery()
 		require.NoError(t, err, s.status().Problems)
 		require.Equal(t, "v", s.valueOf("s/kept"))
+	})
+}
+
+// The marks need the receipts of all ranges, and the one at "t" waits for node 3.
+func TestRecoveredOwnIDsTakeNoRepeatUntilTheyAreMarked(t *testing.T) {
+	onHitStage(t, true, func(s stage) {
+		h := s.byHand()
+		pay := waybill.NewTxn().WithID("payment").Add([]byte("a/balance"), 1)
+		s.loseAfter(func() { s.write(pay) })
+		h.giveUp()
+		carryOut := h.prepareAll()
+		heal := s.network.block(s.pathsOf(s.node(3)))
+		require.NoError(t, errorOf(h.step(4, carryOut)))
+		s.written("s/served")
+		require.Error(t, errorOf(s.db.Exec(s.within(10*time.Second), pay)))
+		heal()
+		s.recoverPair()
+		require.ErrorIs(t, errorOf(s.db.Exec(s.within(patience), pay)), waybill.ErrTooOld)
+		require.Equal(t, "1", s.valueOf("a/balance"))
 	})
 }
