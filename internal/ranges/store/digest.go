@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -45,6 +46,13 @@ func (s *Store) Digest(ctx context.Context, page *wire.DigestPage) (*wire.Digest
 func (s *Store) digestAsHolder(r *replica.Replica, page *wire.DigestPage) (*wire.DigestResponse, error) {
 	h, d := r.Holder(), r.Route().Range
 	page.End, page.Newest = d.Span().Intersect(span.Span{Start: page.Start, End: page.End}).End, s.cfg.Clock.Now()
+	before, err := s.atRest(r, func() {})
+	if err != nil {
+		return nil, err
+	}
+	if standby := before.State.AsStandby(); standby != nil { // It refuses later times.
+		page.Newest = max(standby.Shown, 1)
+	}
 	read := make(chan *wire.Response, 1)
 	s.Submit(&wire.Request{Key: page.Start, End: page.End, Export: &wire.Export{Start: page.Newest, End: page.Newest, ChangesOnly: true}}, func(r *wire.Response) { read <- r })
 	select {
@@ -84,8 +92,15 @@ func (s *Store) digestIfApplied(r *replica.Replica, page *wire.DigestPage) (*wir
 		return nil, nil
 	case !own.Covers(span.Span{Start: page.Start, End: page.End}) || page.EndBelow != 0 && !own.Contains(page.End):
 		return nil, errRangeChanged
+	case m.Progress.Index > page.Index && mayHaveGivenUp(m.State.Standby, page.Newest):
+		return nil, errRangeChanged
 	}
 	return view.Digest(page, m.State.Committed, 0)
+}
+
+// mayHaveGivenUp reports whether a rejoin may have removed versions that a read at a time had seen.
+func mayHaveGivenUp(s *command.Standby, at hlc.Timestamp) bool {
+	return s.GetRejoined() != 0 && s.Rejoined < at && at <= s.EmptyUntil
 }
 
 // pin returns the engine as it is at a replica's applied state.
