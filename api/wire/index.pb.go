@@ -163,7 +163,7 @@ func (x *Index) GetCreated() uint64 {
 }
 
 // IndexStep takes a span one step through an index's life. A step may be sent only once the one before it has covered all its keys.
-// MARK and END answer once nothing that began before them can still commit, with a timestamp at or above all that did.
+// MARK answers once nothing that began before it can still commit, with a timestamp at or above all that did. END does so for lookups.
 type IndexStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          IndexStep_Step         `protobuf:"varint,1,opt,name=step,proto3,enum=waybill.wire.IndexStep_Step" json:"step,omitempty"`

@@ -60,6 +60,11 @@ var indexBugs = []bug{
 		"./test/sim", indexWhole,
 	},
 	{
+		"N2", "an index ends below the commit of an earlier lookup",
+		[]edit{{indexHolder, "return entries.Overlaps(read.Span()) })", "return entries.Empty() })"}},
+		"./test/sim", "TestIndexEndsAboveAnEarlierLookupsCommit",
+	},
+	{
 		"N2", "a node looks up in an index that has been dropped",
 		[]edit{{indexHolder, "x.GetWholeFrom() == 0 || x.Ended != 0", "x.GetWholeFrom() == 0"}},
 		"./test/sim", indexWhole,

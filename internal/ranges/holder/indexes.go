@@ -146,8 +146,24 @@ func (h *importer) awaitEarlier(c *Call) verdict {
 		c.merged, c.arrival = h.merged, 0
 	}
 	arrival := h.arrived(c)
-	if in := h.txns.Intents.Find(func(in *txn.Intent) bool { return in.Part != nil && in.Part.Vote <= arrival }); in != nil {
+	if in := h.txns.Intents.Find(func(in *txn.Intent) bool {
+		return in.Part != nil && in.Part.Vote <= arrival && holdsUp(in.Part, c.Request.IndexStep)
+	}); in != nil {
 		return await(in.Gone())
 	}
 	return verdict{}
+}
+
+// holdsUp reports whether a step depends on an earlier part. Rows that went back wait for END and UNMARK (N5), and their writers'
+// other parts wait for those rows. Such parts keep coming, so the two steps would never end if they waited for all.
+func holdsUp(part *command.Part, step *wire.IndexStep) bool {
+	switch step.Step {
+	case wire.IndexStep_END:
+		entries := step.Index.Entries()
+		return slices.ContainsFunc(part.Reads, func(read *wire.Span) bool { return entries.Overlaps(read.Span()) })
+	case wire.IndexStep_UNMARK:
+		return false
+	default:
+		return true
+	}
 }
