@@ -98,7 +98,7 @@ func (b *batchStream) begin(call *api.Call, m *message, wait time.Duration) {
 		b.refuse(call, errNoAccount)
 		return
 	}
-	t.ctx, t.cancel = context.WithTimeout(b.ctx, timeoutOf(call))
+	t.ctx, t.cancel = context.WithTimeout(timedCall(b.ctx, call), timeoutOf(call))
 	t.take(call, m)
 	b.mu.Lock()
 	b.open[t.id] = t
@@ -138,7 +138,7 @@ func (t *transaction) reply(h *holding, answer *api.Answer, err error) {
 	t.mu.Lock()
 	t.busy = false
 	t.mu.Unlock()
-	t.answer(current.call, h, answer, err)
+	t.answer(current.call, h, addTimes(t.ctx, answer), err)
 }
 
 // run is one run of the transaction. A step that ends it stays unanswered, until it is known whether another run follows.

@@ -116,7 +116,7 @@ func (b *steadyBody) end() {
 
 // answer replies, and moves what the request holds from the node's budget to the connection's account meanwhile.
 func (h *holding) answer(w http.ResponseWriter, r *http.Request, status int, body apijson.Object) {
-	reply(chargedWriter{w, r.Context(), h}, status, body)
+	reply(chargedWriter{w, r.Context(), h}, status, withTimes(r.Context(), body))
 }
 
 // chargedWriter takes an answer in one write, once that has been encoded.

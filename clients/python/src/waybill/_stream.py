@@ -11,6 +11,7 @@ from typing import Protocol, cast
 
 import grpc
 
+from waybill import _tracing
 from waybill._api import batch_pb2, kv_pb2
 from waybill._errors import Code, WaybillError, from_grpc, from_node, invalid, no_answer
 from waybill._hedger import Hedger
@@ -190,7 +191,10 @@ class Stream:
 
     async def call(self, call: batch_pb2.Call, deadline: Deadline, hedger: Hedger | None = None) -> batch_pb2.Answer:
         """Makes a call once, and waits for as long as the stream lasts. That keeps the call, so it must not change afterwards."""
-        answer = await self._exchange(call, deadline, hedger)
+        if trace := _tracing.recording():
+            answer = await _tracing.in_span(trace, call, self._exchange, deadline, hedger)
+        else:
+            answer = await self._exchange(call, deadline, hedger)
         if isinstance(answer, WaybillError):
             deadline.failure = answer
             raise answer

@@ -53,7 +53,11 @@ final class Connection extends ClientCall.Listener<Answers> {
       method(MethodDescriptor.MethodType.BIDI_STREAMING, "waybill.v1.Batch/Stream", Calls.getDefaultInstance(), Answers.getDefaultInstance());
 
   /** A call on its way, with how long it lets the node be silent. */
-  record Sent(Connection connection, long id, long patience, CompletableFuture<Answer> answer) {}
+  record Sent(Connection connection, long id, long patience, CompletableFuture<Answer> answer, Tracing span) {
+    Sent traced(Tracing started) {
+      return new Sent(connection, id, patience, answer, started);
+    }
+  }
 
   final String address;
   /** Completes with why the stream has ended. */
@@ -253,7 +257,7 @@ final class Connection extends ClientCall.Listener<Answers> {
         throw WaybillException.invalid("the call is over the limit of 16 MiB, or of " + CALL_ROWS + " rows; split it, or use an import");
       }
       lastId = built.getId();
-      sent = new Sent(this, lastId, patience, new CompletableFuture<>());
+      sent = new Sent(this, lastId, patience, new CompletableFuture<>(), null);
       if (patience > 0) {
         pending.put(lastId, sent);
       }

@@ -192,12 +192,15 @@ final class Nodes {
     if (connection.ended.isDone()) {
       throw WaybillException.unavailable("the connection to " + connection.address + " has ended");
     }
-    return connection.send(call.setHint(endpoints.size() > 1).setTimeoutMs(Deadline.millis(deadline.left())), deadline.patience());
+    call.setHint(endpoints.size() > 1).setTimed(Tracing.wanted()).setTimeoutMs(Deadline.millis(deadline.left()));
+    Tracing span = call.getTimed() ? new Tracing(call) : null;
+    Connection.Sent sent = connection.send(call, deadline.patience());
+    return span == null ? sent : sent.traced(span);
   }
 
   /** Waits for a call's answer, and keeps its hint. */
   Answer await(Connection.Sent sent, Deadline deadline) {
-    Answer answer = sent.connection().await(sent, deadline);
+    Answer answer = sent.span() == null ? sent.connection().await(sent, deadline) : sent.span().await(sent, deadline);
     if (answer.hasHint()) {
       hints.learn(answer.getHint());
     }
