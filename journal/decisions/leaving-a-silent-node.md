@@ -46,7 +46,7 @@ The main job at machine size then ran six times, with permits, and with hedges o
 | Reads | 4.2 | **9.9** | 36 | 2,040 |
 | Transactions | 16.9 | **42.5** | 116 | 1,671 |
 
-It did 42,700 row operations a core-second. The p99 in the kill's second was 90 and 131 ms, in the cut's 23 and 123, and in the healing's 23 and 147. A few calls still waited for 1 to 2 s, in the cut, at its end, and once when calm. Those were not traced.
+It did 42,700 row operations a core-second. The p99 in the kill's second was 90 and 131 ms, in the cut's 23 and 123, and in the healing's 23 and 147. A few calls still waited for 1 to 2 s, in the cut, at its end, and once when calm. [Those were traced later](cut-and-return.md).
 
 ## Wrong guesses
 
@@ -61,6 +61,5 @@ It did 42,700 row operations a core-second. The p99 in the kill's second was 90 
 
 ## What stands in the way
 
-- A client that alone is cut off from a node takes 400 ms to have its transactions passed on. A follower's word that the holder is there looks the same as when the holder is behind with its clients' streams.
 - A client's first connection to a frozen node, and a lookup or a question for the time that is under way there, also take 400 ms. Later ones avoid that node.
 - A request that a relay passes on is left to the relay, so a frozen relay costs 400 ms.

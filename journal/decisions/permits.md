@@ -87,12 +87,15 @@ Seals needed no new rule. The follower that takes one checks that it still backs
 ## What stands in the way
 
 - A replica in doubt takes no part, so a holder that dies within seconds of another node's restart takes 1.8 s. A holder also needs a live follower's permit to vouch, where it could use a dead one's support for 1.8 s.
-- A holder that can send but not receive is heard, and so is not silent. It serves nothing for the 2 s that its support takes to lapse, where it had served reads.
-- A holder whose disk or loop is slow still answers hails.
+- A holder whose loops stand still answers hails. [One that is deaf, or whose disk stalls,](cut-and-return.md) is now replaced.
 - An idle store's first request waits for a round trip, however far its peers are.
 - With five voters, two followers' agreement revokes, though a third may still refuse. The holder then steps down, and an ordinary election follows.
-- A node that returns still makes its peers read its missed entries from their logs, at 50,000 a second. That was not changed.
-- Reading the code raised two doubts about L14. No test has shown either, and neither is ruled out.
-  - In the model, every replica that is vouched for takes on its holder's ceiling. The code uses a claim's ceiling only when it revokes, so a replica on an old disk that is vouched for while its own term is higher neither backs the lease nor notes the ceiling.
-    A wrong answer seems to need five voters, a delayed claim, and a restart, a vouching and an election all within a permit plus the clock offset.
-  - A claim's ceiling is read when the claim is sent. One that arrives after a follower's clean restart misses the permits that the earlier run gave in between. The 1.8 s before that follower may vote seem to cover this, but that is timing, and not the rule.
+
+## Two doubts about L14
+
+Both came from reading the code, and both were gaps in the rule. Neither was shown as a wrong answer. Each has a test of the report and a planted bug.
+
+| Gap | Now |
+|---|---|
+| A replica on an old disk that is vouched for while its own term is higher does not back its voucher, and so never noted that one's ceiling | It notes the ceiling when it is vouched for, and reports no less on that lease, as in the model |
+| A claim that arrives after a follower's clean restart misses the permits that the earlier run gave after it was sent | A revocation reports no less than the ceilings of ended epochs of support, which are on disk and bound every permit. After the 1.8 s before it may vote, those lie in the past |

@@ -70,6 +70,16 @@ var permitBugs = []bug{
 		"./internal/ranges/lease", "TestReportOnARevokedLeaseIsThatOfItsPermits",
 	},
 	{
+		"L14", "a report leaves out an earlier run's permits that came after the claim was sent",
+		[]edit{{backings, "promise{}, max(ceiling, ended)", "promise{}, max(ceiling, min(ended, 0))"}},
+		"./internal/ranges/lease", "TestReportCoversThePermitsOfEarlierRuns",
+	},
+	{
+		"L14", "a replica that is vouched for does not answer for what its voucher has served",
+		[]edit{{backings, "if b.voucher.Lease == prior {", "if false {"}},
+		"./internal/ranges/lease", "TestReportCoversWhatAVoucherHadServed",
+	},
+	{
 		"P10", "one follower's word ends a lease",
 		[]edit{{ousts, "case !r.env.Permits.Silent(against.Holder):", "case false:"}},
 		storeTests, "TestHolderThatOneFollowerHearsKeepsItsLease",

@@ -29,7 +29,7 @@
 //   - L12: A follower revokes its backing of such a leader only once its last permit has run out.
 //   - L13: A permit lists the revocations that its taker has not acknowledged, and they take effect first.
 //   - L14: A follower that has revoked reports its permits' ceiling, but no less than the leader's claims said it had
-//     already allowed.
+//     already allowed, or than the ceilings of ended epochs. One that was vouched for reports no less than its voucher said.
 //
 // Proposals (L1). They are never forwarded or renumbered, so an entry that an old holder proposed cannot turn up after
 // the next one's lease record.
@@ -119,4 +119,7 @@
 // an answer from each address of its join list. A learner stores that voter's position before anything that it takes
 // from it, and the voter stores the learner's promotion as committed. So a copy is either found out, or knows that it
 // is not alone.
+//
+// Half-dead holders (L10). One that can send but not receive says so, and then counts as silent. One whose followers
+// have had an entry for 150 ms that its own disk lacks steps down, if their disks are quick.
 package lease

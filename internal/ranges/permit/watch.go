@@ -88,7 +88,8 @@ func (b *Book) Heard(store wire.StoreID) {
 	if p.deaf.Load() {
 		return
 	}
-	if p.heard.Store(now); !p.watched.Load() {
+	p.heard.Store(now)
+	if !p.watched.Load() {
 		return
 	}
 	p.mu.Lock()

@@ -143,7 +143,8 @@ func (t *Turns) allowed() int { return int(min(lateTurns+time.Since(t.late)/rega
 // passOn ends a turn.
 func (t *Turns) passOn(late bool) {
 	t.mu.Lock()
-	if t.taken--; late {
+	t.taken--
+	if late {
 		t.late = time.Now()
 	}
 	n := min(max(t.allowed()-t.taken, 0), len(t.waiting))

@@ -134,3 +134,25 @@ func TestHolderIsNotBlamedForItsFollowersBacklogs(t *testing.T) {
 		require.Zero(c.T, c.Store(1).Stalls())
 	})
 }
+
+func TestHolderWhoseLoopsStandStillIsReplaced(t *testing.T) {
+	if known.Issue(t, "A leaseholder that is stuck but still answers its peers keeps its writes waiting", "is not less than") {
+		return
+	}
+	onPermittedRange(t, 3, func(c *Cluster) {
+		until := time.Now().Add(2 * time.Second)
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if from == 1 && len(m.Entries) > 0 {
+				time.Sleep(time.Until(until))
+			}
+			return true
+		})
+		c.Start(1, Put("j", "first"))
+		require.Less(c.T, timed(func() {
+			for c.Store(2).Lookup(Key("k"), false).Holder == 1 && time.Now().Before(until) {
+				<-c.Start(2, against(1, Put("k", "new")))
+				time.Sleep(callersPatience)
+			}
+		}), 500*time.Millisecond)
+	})
+}
