@@ -322,26 +322,66 @@ func TestRecoveryOfTheClustersOwnRangesRevivesNoImportAndAppliesNoRepeat(t *test
 	})
 }
 
+// voteOfALostPart returns the decision of an attempt whose other part only the lost nodes have.
+func (s stage) voteOfALostPart() *wire.Request {
+	router, anchor, other := s.node(1).process.node.KV().Router(), keys.User([]byte("a/late")), keys.User([]byte("s/late"))
+	put := func(key []byte) *wire.Txn {
+		return &wire.Txn{Writes: []*wire.Write{{Kind: wire.Write_PUT, Key: key, Value: []byte("v")}}}
+	}
+	id, attempt := &wire.TxnID{Anchor: anchor, Born: router.Time(), Nonce: 1}, &wire.Attempt{Nonce: 1, Born: router.Time()}
+	var vote *wire.Response
+	s.loseAfter(func() {
+		var err error
+		vote, err = router.Do(s.within(patience), &wire.Request{Key: other, Prepare: &wire.Prepare{Id: id, Attempt: attempt, Txn: put(other)}})
+		require.NoError(s.t, err)
+	})
+	return &wire.Request{Key: anchor, Commit: &wire.Commit{Id: id, Attempt: attempt, Txn: put(anchor), MinTimestamp: vote.Timestamp, Parts: [][]byte{other}}}
+}
+
+func (s stage) requireNotDecided(decide *wire.Request) {
+	decision, err := s.node(1).process.node.KV().Router().Do(s.within(patience), decide)
+	require.NoError(s.t, err)
+	require.True(s.t, decision.Yielded)
+	require.Empty(s.t, s.valueOf("a/late"))
+}
+
 // The coordinator stands still between a vote and the decision. The part that voted is lost.
 func TestAttemptFromBeforeARecoveryIsNotDecided(t *testing.T) {
 	onHitStage(t, false, func(s stage) {
-		router, anchor, other := s.node(1).process.node.KV().Router(), keys.User([]byte("a/late")), keys.User([]byte("s/late"))
-		put := func(key []byte) *wire.Txn {
-			return &wire.Txn{Writes: []*wire.Write{{Kind: wire.Write_PUT, Key: key, Value: []byte("v")}}}
-		}
-		id, attempt := &wire.TxnID{Anchor: anchor, Born: router.Time(), Nonce: 1}, &wire.Attempt{Nonce: 1, Born: router.Time()}
-		var vote *wire.Response
-		s.loseAfter(func() {
-			var err error
-			vote, err = router.Do(s.within(patience), &wire.Request{Key: other, Prepare: &wire.Prepare{Id: id, Attempt: attempt, Txn: put(other)}})
-			require.NoError(t, err)
-		})
+		decide := s.voteOfALostPart()
 		s.recoverPair()
-		decide := &wire.Commit{Id: id, Attempt: attempt, Txn: put(anchor), MinTimestamp: vote.Timestamp, Parts: [][]byte{other}}
-		decision, err := router.Do(s.within(patience), &wire.Request{Key: anchor, Commit: decide})
-		require.NoError(t, err)
-		require.True(t, decision.Yielded)
-		require.Empty(t, s.valueOf("a/late"))
+		s.requireNotDecided(decide)
+	})
+}
+
+// The node serves again within its grace for the attempts that are under way.
+func TestAttemptFromBeforeARecoveryIsNotDecidedJustAfterARestart(t *testing.T) {
+	onHitStage(t, false, func(s stage) {
+		decide := s.voteOfALostPart()
+		s.recoverPair()
+		s.terminate(s.node(2))
+		s.node(2).start(0)
+		router := s.node(1).process.node.KV().Router()
+		for errorOf(router.Do(s.within(patience), &wire.Request{Key: decide.Key, TransferLease: &wire.TransferLease{Store: 2}})) != nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.requireNotDecided(decide)
+	})
+}
+
+// The first coordinator stops short of ending the attempts, and the lost nodes are back with empty disks before the command is repeated.
+func TestAttemptFromBeforeARecoveryIsNotDecidedThoughNoNodeIsLeftToGiveUp(t *testing.T) {
+	onHitStage(t, false, func(s stage) {
+		decide := s.voteOfALostPart()
+		for _, kind := range []wire.RecoveryStep_Kind{wire.RecoveryStep_EXPECT, wire.RecoveryStep_GIVE_UP} {
+			for node := 1; node <= 4; node++ {
+				require.NoError(t, errorOf(s.byHand().step(node, &wire.RecoveryStep{Kind: kind, Lost: []wire.StoreID{5, 6}})))
+			}
+		}
+		time.Sleep(time.Minute)
+		s.emptyDisks(lostPair...)
+		s.recoverPair()
+		s.requireNotDecided(decide)
 	})
 }
 

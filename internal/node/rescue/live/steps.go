@@ -70,10 +70,11 @@ func (s *Survivor) take(ctx context.Context, step *wire.RecoveryStep) (_ *wire.R
 		err = s.remember(lostStores{s.lost.Expected, member.Union(s.lost.GivenUp, step.Lost)})
 	case wire.RecoveryStep_END_ATTEMPTS:
 		// Each client's connections end once it hears of the recovery, so a repeat is usual. It must not put more commits in doubt.
-		if !slices.Equal(s.endedFor, step.Lost) {
+		// A repeat names no store whose node has rejoined, though the first call may not have come this far.
+		if givenUp := member.Union(s.Members.GivenUp(), step.Lost); !slices.Equal(s.endedFor, givenUp) {
 			s.attemptsEnded.Store(new(time.Now()))
+			s.endedFor = givenUp
 		}
-		s.endedFor = step.Lost
 	case wire.RecoveryStep_CLAIM:
 		return s.claim()
 	case wire.RecoveryStep_PREPARE:

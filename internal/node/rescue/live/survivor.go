@@ -166,8 +166,12 @@ func (s *Survivor) Outdates(born hlc.Timestamp) bool {
 	if ended == nil {
 		return false
 	}
-	ago := time.Since(*ended)
-	return ago > attemptsGrace && born <= hlc.Add(s.Clock.Trusted(), hlc.MaxOffset-ago)
+	ago, margin := time.Since(*ended), hlc.MaxOffset
+	if ago <= attemptsGrace {
+		// A start may come after the survey that has bounded the commits in doubt. The attempts from before are then older than a lease.
+		margin = -member.LeaseEndsWithin(1) / 2
+	}
+	return born <= hlc.Add(s.Clock.Trusted(), margin-ago)
 }
 
 // lastOutdated returns a time at or above each commit that the store has decided for an attempt which it now outdates.
