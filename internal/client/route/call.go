@@ -72,6 +72,7 @@ type call struct {
 	doubt    bool
 	strayed  bool  // a store of the route has said that it has no such range
 	sentOn   bool  // the last answer named a newer holder
+	moved    bool  // its last copy had credit only once the lease had left
 	unheld   bool  // the last replica to answer knew of no holder
 	refused  bool  // the last pass ended with OVERLOADED
 	waited   bool  // it has paused between passes, or waited for a node that lost the lease
@@ -230,6 +231,7 @@ func (c *call) take(ctx context.Context, h hop) *wire.Response {
 
 // responseOf returns nil for a reply that counts as no answer, and notes why.
 func (c *call) responseOf(ctx context.Context, got reply) *wire.Response {
+	c.moved = got.missedLease()
 	if got.outdated {
 		c.waited, c.doubt = true, c.doubt || got.sent
 		if known := c.router.table.Find(c.key(), c.req.Reverse()); known != nil {

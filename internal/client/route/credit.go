@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 var (
 	probeWaited = probe.New("request_waited_for_credit")
 	probeShed   = probe.New("request_failed_for_overload")
+	probeMoved  = probe.New("request_followed_lease_at_its_turn")
+
+	// errMoved goes with the reply to a copy whose lease has left by the time that it has credit.
+	errMoved = errors.New("the range's lease has moved")
 
 	errShed = api.Errorf(api.Code_OVERLOADED, "the cluster is overloaded, and this client has more calls than it can serve in time; send fewer, or add nodes")
 
@@ -72,6 +77,9 @@ func (c *call) stage(ctx context.Context) admission.Stage {
 		return admission.Begun
 	}
 	stage := stageOf(ctx)
+	if c.moved {
+		return max(stage, admission.Moved)
+	}
 	if stage == admission.Fresh && c.waited {
 		return admission.Retried
 	}
@@ -92,6 +100,7 @@ func weightOf(req *wire.Request, size int) int {
 // credit is a router's window at one node. Its owner has a lock for it.
 type credit struct {
 	*admission.Window[*waiter]
+	router *Router
 	// resume has the owner call ready, once a pause is over.
 	resume *time.Timer
 	// admitted has a client's owner pass on to the window what the process has admitted, and call ready.
@@ -114,7 +123,7 @@ func (r *Router) admit(stage admission.Stage) error {
 }
 
 func newCredit(r *Router, granted admission.Credit, resume func()) credit {
-	c := credit{Window: admission.NewWindow[*waiter](granted, r.mono), resume: time.AfterFunc(time.Hour, resume)}
+	c := credit{Window: admission.NewWindow[*waiter](granted, r.mono), router: r, resume: time.AfterFunc(time.Hour, resume)}
 	c.resume.Stop()
 	return c
 }
@@ -134,10 +143,17 @@ func (c credit) offer(w *waiter) bool {
 	return verdict == admission.Send
 }
 
-// ready appends the copies that need wait no longer.
+// ready appends the copies that need wait no longer, and gives back those whose leases have left meanwhile. Sent and
+// redirected, each would cost many times what it does in a batch, so the longer a backlog, the slower it would be served.
 func (c credit) ready(to []*waiter) []*waiter {
 	for w, ok := c.Next(); ok; w, ok = c.Next() {
-		to = append(to, w)
+		if !c.router.outdated(w.to) {
+			to = append(to, w)
+			continue
+		}
+		probeMoved.Hit()
+		c.Release(w.weight)
+		w.end(reply{err: errMoved, outdated: true})
 	}
 	c.arrange()
 	return to
@@ -160,13 +176,7 @@ func (c credit) arrange() {
 
 // tick first gives back to their callers the copies that wait for the wrong node, which may have little credit to give.
 func (c credit) tick(r *Router, order admission.Order) admission.Flow {
-	outdated := map[destination]bool{} // a backlog is for few ranges
-	for _, w := range c.Sweep(func(w *waiter) bool {
-		if _, ok := outdated[w.to]; !ok {
-			outdated[w.to] = r.outdated(w.to)
-		}
-		return outdated[w.to]
-	}) {
+	for _, w := range c.Sweep(func(w *waiter) bool { return r.outdated(w.to) }) {
 		w.end(reply{outdated: true})
 	}
 	shed, flow := c.Tick(order)
@@ -176,14 +186,19 @@ func (c credit) tick(r *Router, order admission.Order) admission.Flow {
 	return flow
 }
 
-// outdated reports whether a store that was taken for a range's holder is now known not to be.
+func (got *reply) missedLease() bool { return got.outdated && errors.Is(got.err, errMoved) }
+
+// outdated reports whether a store that was taken for a range's holder is now known not to be. It decodes no route.
 func (r *Router) outdated(to destination) bool {
-	route := to.decoded()
-	if route == nil || route.Holder != to.store {
+	if !to.isHolder() {
 		return false
 	}
-	known := r.table.Find(route.Range.Start, false)
-	return known.GetHolder() != 0 && known.Holder != to.store && known.Range.Id == route.Range.Id && known.Term > route.Term
+	start, term := to.route.GetRange().GetStart(), to.route.GetTerm()
+	if to.route == nil {
+		start, term = to.hint.Start(), to.hint.Term()
+	}
+	known := r.table.Hint(start, false)
+	return known.Holder() != 0 && known.Holder() != to.store && known.Range() == to.rangeID() && known.Term() > term
 }
 
 // shed is kept out of line, so that its reply takes no room on the stack of a call that has credit.

@@ -66,18 +66,22 @@ func (p PendingGet) Await(ctx context.Context) {
 			w.get.session.enqueue(w)
 			w.get.left = !w.wait(ctx.Done())
 		}
+		if !w.get.left && w.reply.missedLease() {
+			p.reroute(ctx, admission.Moved)
+			continue
+		}
 		if !first || w.get.left || w.reply.answer.Bytes != nil || w.reply.hedged || w.mayHedge && !w.reply.shed && p.divert(ctx) || !p.sitOut(ctx) {
 			return
 		}
-		p.reroute(ctx)
+		p.reroute(ctx, admission.Retried)
 	}
 }
 
 //go:noinline
-func (p PendingGet) reroute(ctx context.Context) {
+func (p PendingGet) reroute(ctx context.Context, stage admission.Stage) {
 	p.w.reply = reply{}
 	p.route(ctx)
-	p.w.stage = max(p.w.stage, admission.Retried)
+	p.w.stage = max(p.w.stage, stage)
 }
 
 func (p PendingGet) route(ctx context.Context) {

@@ -16,6 +16,12 @@ type Hint struct {
 // Holder returns the store that holds the lease, or zero.
 func (h Hint) Holder() wire.StoreID { return h.lease.holder() }
 
+// Term returns the lease's.
+func (h Hint) Term() uint64 { return h.lease.term() }
+
+// Start returns the range's first key. The Hint must not be zero.
+func (h Hint) Start() []byte { return h.page.key(h.row) }
+
 // Range returns the range's ID, or zero.
 func (h Hint) Range() uint64 {
 	if h.page == nil {
