@@ -77,7 +77,8 @@ func (p *Protocol) inquire(ctx context.Context, id uint64, s span.Span, at hlc.T
 	}
 	missed := []span.Span{f.known}
 	for _, r := range strangers {
-		if r.forgotten < f.shown && f.shown < r.recovered {
+		// In a range of own IDs, an earlier release may have left a restore's time for that of a recovery.
+		if r.forgotten < f.shown && f.shown < r.recovered && !keys.Txns.Contains(r.keys.Start) {
 			missed = append(missed, r.keys)
 		}
 	}

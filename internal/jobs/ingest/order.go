@@ -8,12 +8,13 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 // Resume is called before an owner goes on with a job. It fails if the job may have been cancelled in history that
-// the cluster has lost, and no range shows its rows (I9).
+// the cluster has lost, and no range shows its rows (I9), or if it is a restore that may have lost outcomes (I8).
 func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if !h.Inherited() || h.Irrevocable() {
 		return nil
@@ -21,7 +22,24 @@ func (p *Protocol) Resume(ctx context.Context, h *job.Handle) error {
 	if committed, err := p.HasCommitted(ctx, h.ID()); err != nil || committed {
 		return err
 	}
-	return p.checkOrder(ctx, h.ID())
+	if err := p.checkOrder(ctx, h.ID()); err != nil {
+		return err
+	}
+	return p.checkOwnIDs(ctx, h.ID())
+}
+
+// checkOwnIDs fails a restore during which a range of own IDs was recovered. What it has stored there is not counted with
+// its rows. Every recovery takes restores from their owners, so this comes before any commit.
+func (p *Protocol) checkOwnIDs(ctx context.Context, id uint64) error {
+	entry, err := p.statuses.get(ctx, id)
+	// Once it is promising, a range that lacks any of its rows refuses, and requests may be waiting for the outcome.
+	if err != nil || entry.GetOnExisting() != wire.ImportStep_RESERVE || entry.Outcome != wire.ImportEntry_UNDECIDED || entry.Promising {
+		return err
+	}
+	if lost, err := p.ranIntoLossIn(ctx, id, keys.Txns); !lost {
+		return err
+	}
+	return api.Errorf(api.Code_ABORTED, "job %d may have lost outcomes under own IDs in a recovery: nothing of it was applied, so run it again", id)
 }
 
 // checkOrder fails if an undecided import is to be given up. It first waits for all its ranges, since any one may show a commit.
@@ -73,7 +91,11 @@ func (p *Protocol) tablesStoppedSince(ctx context.Context, at hlc.Timestamp) (bo
 
 // RanIntoLoss reports whether a job of any kind was running or held when its record last lost history.
 func (p *Protocol) RanIntoLoss(ctx context.Context, id uint64) (bool, error) {
-	until, err := p.LostUntil(ctx, span.Key(job.RecordKey(id)))
+	return p.ranIntoLossIn(ctx, id, span.Key(job.RecordKey(id)))
+}
+
+func (p *Protocol) ranIntoLossIn(ctx context.Context, id uint64, s span.Span) (bool, error) {
+	until, err := p.LostUntil(ctx, s)
 	if err != nil || until == 0 {
 		return false, err
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -16,8 +17,9 @@ func (h *importer) inquire(c *Call, _ hlc.Timestamp) verdict {
 		response.Covered = &wire.Span{Start: covered[0].Start, End: covered[len(covered)-1].End}
 	}
 	response.Recovered = h.state.Recovered()
-	if keys.Systems.Contains(h.state.Range.Start) {
-		response.Recovered = h.state.LostUntil // A job may outlast the history (I9).
+	ownIDs := keys.Txns.Contains(h.state.Range.Start) && (h.env.Has == nil || h.env.Has(protocol.RunningRecovery))
+	if ownIDs || keys.Systems.Contains(h.state.Range.Start) {
+		response.Recovered = h.state.LostUntil // A job may outlast the history (I8, I9).
 	}
 	if step.Timestamp != 0 && response.Stage != wire.ImportStep_SHOWN {
 		return h.confirm(c, response) // The caller may give the range's rows up on this word.
