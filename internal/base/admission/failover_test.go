@@ -61,13 +61,14 @@ func TestFailoversPutOffSheddingButNotForEver(t *testing.T) {
 
 func TestNodeThatIsShortOfCoresToleratesNoLateCommits(t *testing.T) {
 	// The senders use all their credit. The timer is on time for a second, and then as late as given.
-	cuts := func(timerLate ...time.Duration) bool {
+	cuts := func(timerLate ...time.Duration) (cut bool) {
 		r := newRegulator(100)
 		for _, late := range append(make([]time.Duration, time.Second/period), timerLate...) {
 			r.calls = 100
 			r.endPeriod(period+late, [queues]sample{Commits: {served: 100, pending: 200, typical: 50 * time.Millisecond}}, 100)
+			cut = cut || r.calls < 100
 		}
-		return r.calls < 100
+		return cut
 	}
 	const late = 10 * time.Millisecond
 	assert.True(t, cuts(late, late, late, late))
