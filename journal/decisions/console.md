@@ -60,6 +60,7 @@ process's sockets, before any meter.
 
 A node keeps 360 steps of two p99s, its stalls, its slowest write and three callers: under 12 kB on the wire. Histograms would give a p99 of the whole cluster, in which one node of 120 disappears, so the chart has the slowest node's.
 With 120 nodes of made-up figures the page is under 50 kB, since only the eleven worst get a lane of their own.
+In 79 s of CPU profiles of five nodes under 2,000 writers, the hour and the timer had no sample.
 
 Three slowdowns were staged in turn on three processes, on four cores of a busy machine, under 500 requests a second. It was one run, read in Chromium at 1,280 and 390 pixels:
 
