@@ -71,23 +71,40 @@ func (s *Server) diskBusy() bool { return s.store.DiskWaits() >= busyWaits }
 // spare is the way into the store for a worker that is not to wait for a busy disk. It must call start afterwards.
 func (b *coldBatch) spare(req *wire.Request, done func(*wire.Response)) {
 	switch s := b.server; {
-	case !isPlainRead(req) || !req.UsesCredit():
-		b.start()
-		s.store.Submit(req, done)
-	case !s.diskBusy():
+	case !s.diskBusy() && isPlainRead(req) && req.UsesCredit():
 		b.start()
 		s.submitTimed(req, done)
+	case !s.diskBusy() || !req.UsesCredit():
+		b.start()
+		s.store.Submit(req, done)
 	default:
 		b.try(req, done)
 	}
 }
 
-// try keeps a read unless it can be served without the disk.
+// goOn has a worker do the rest of a request that cannot start afresh, such as a locking read. While the disk is busy, those would
+// soon take all the others, behind which whole batches then wait and count as late.
+func (s *Server) goOn(rest func()) {
+	if s.diskBusy() {
+		s.coldWorkers().add(rest, true)
+	} else {
+		s.workers.add(rest, true)
+	}
+}
+
+func (s *Server) coldWorkers() *coldReads {
+	s.cold.started.Do(func() { s.cold.start(s, coldWorkers) })
+	return &s.cold
+}
+
+// try never waits. It keeps a plain read that needs the disk.
 func (b *coldBatch) try(req *wire.Request, done func(*wire.Response)) {
-	if !isPlainRead(req) { // A refusal asks after the range.
-		b.server.store.Submit(req, done)
-	} else if b.server.store.TryBrief(req, done) != nil {
+	switch rest := b.server.store.TryBrief(req, done); {
+	case rest == nil:
+	case isPlainRead(req):
 		b.add(req, done)
+	default:
+		b.server.goOn(rest)
 	}
 }
 
@@ -108,8 +125,8 @@ func (b *coldBatch) start() {
 		return
 	}
 	s := b.server
-	s.cold.started.Do(func() { s.cold.start(s, coldWorkers) })
-	room, stuck, fresh := s.admission.Limit().Calls/coldShare-s.cold.unserved.Load(), s.cold.stuck(), b.reads[:0]
+	cold := s.coldWorkers()
+	room, stuck, fresh := s.admission.Limit().Calls/coldShare-cold.unserved.Load(), cold.stuck(), b.reads[:0]
 	for _, r := range b.reads {
 		switch {
 		case stuck:

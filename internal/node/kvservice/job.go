@@ -88,7 +88,7 @@ func (j *job) tryBrief(req *wire.Request, done func(*wire.Response)) {
 	switch rest := s.store.TryBrief(req, done); {
 	case rest == nil:
 	case !isPlainRead(req):
-		s.workers.add(rest, true)
+		s.goOn(rest)
 	case s.diskBusy() && req.UsesCredit():
 		if j.cold == nil {
 			j.cold = j.newColdBatch()
