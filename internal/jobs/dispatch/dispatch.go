@@ -50,7 +50,8 @@ type Limits struct {
 	SlowStart bool
 	// Share lets a node that has no more tasks take those that are near another.
 	Share bool
-	// Patience is how long after its first failure a task is still tried. The default is that of the job.
+	// Patience is how long after its first failure a task is still tried. The default is that of the job. It begins anew if
+	// other tasks have succeeded since, or a rolling restart would use it up on any task that takes a minute.
 	Patience time.Duration
 	// Attempts is how often a task is tried however long each try takes. The default is three.
 	Attempts int
@@ -152,6 +153,8 @@ type run struct {
 	// The slow stores would still be at their first tasks when the others had done all the rest.
 	slow   []wire.StoreID
 	shares *shares
+	// succeeded counts the tasks that have.
+	succeeded atomic.Int64
 
 	mu       sync.Mutex
 	queues   map[wire.StoreID][]Task // by Near
@@ -202,6 +205,7 @@ func (r *run) finish(store wire.StoreID) {
 
 func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 	var lastTry time.Time
+	var succeeded int64 // at the last failure
 	watcher, began := retry.WatcherOf(ctx), time.Now()
 	for failures := 1; ; failures++ {
 		store, earlier := r.choose(near, began.Add(-shunFor))
@@ -212,6 +216,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 		}
 		if err == nil {
 			r.shares.add(store, tried)
+			r.succeeded.Add(1)
 			watcher.Moved()
 			if failures > 1 {
 				watcher.Recovered()
@@ -227,7 +232,8 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 		if ctx.Err() != nil || !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OVERLOADED) {
 			return err
 		}
-		if failures == 1 {
+		if now := r.succeeded.Load(); failures == 1 || now > succeeded {
+			succeeded = now
 			lastTry = time.Now().Add(cmp.Or(r.patience, retry.PatienceOf(ctx)))
 		}
 		if failures >= r.attempts && time.Now().After(lastTry) {

@@ -197,3 +197,23 @@ func TestNodeThatTurnsSlowTakesNoMoreTasksUnlessAllDo(t *testing.T) {
 		})
 	}
 }
+
+// Bug 2780: each of its nodes is restarted in turn, long after the last.
+func TestLongTaskOutlastsARollingRestartWhileOthersSucceed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		tries := 0
+		unlucky := Task{Near: 1, Do: func(context.Context, grpc.ClientConnInterface) error {
+			time.Sleep(time.Minute)
+			if tries++; tries <= 4 {
+				return api.Errorf(api.Code_UNAVAILABLE, "shutting down")
+			}
+			return nil
+		}}
+		other := Task{Near: 2, Do: func(context.Context, grpc.ClientConnInterface) error {
+			time.Sleep(50 * time.Second)
+			return nil
+		}}
+		tasks := append(slices.Repeat([]Task{other}, 6), unlucky)
+		require.NoError(t, Run(t.Context(), threeNodes{}, Limits{PerNode: 1, Patience: time.Minute}, tasks))
+	})
+}
