@@ -82,3 +82,25 @@ func TestMissesOfABatchShareAWorkerAndOverlap(t *testing.T) {
 		require.Less(c.t, int(disk.waited.Load()), perMillisecond*int(lasting.Milliseconds())/2)
 	})
 }
+
+// The disk stalls, and more locking reads miss than the node has workers.
+func TestLockingReadsThatMissDelayNoCachedRow(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const stall = 300 * time.Millisecond
+		r, disk := c.open(1), &fakeDisk{takes: stall}
+		disk.ends.Store(string(key("cached")), time.Now())
+		c.nodes[1].store.disk.Store(disk)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for n := range uint64(150) {
+			locking := get(fmt.Sprint(n))
+			locking.Get.LockOwner, locking.Begun = n+1, true
+			calls.Go(func() {
+				_, err := r.Do(c.t.Context(), locking)
+				assert.NoError(c.t, err)
+			})
+			time.Sleep(time.Millisecond)
+			require.Less(c.t, c.mustGet(r, "cached"), stall/10)
+		}
+	})
+}
