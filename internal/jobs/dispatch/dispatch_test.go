@@ -204,7 +204,8 @@ func TestLongTaskOutlastsARollingRestartWhileOthersSucceed(t *testing.T) {
 		tries := 0
 		unlucky := Task{Near: 1, Do: func(context.Context, grpc.ClientConnInterface) error {
 			time.Sleep(time.Minute)
-			if tries++; tries <= 4 {
+			tries++
+			if tries <= 4 {
 				return api.Errorf(api.Code_UNAVAILABLE, "shutting down")
 			}
 			return nil
