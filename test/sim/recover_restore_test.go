@@ -31,10 +31,10 @@ func TestRestoreThatHasLostItsOutcomesInARecoveryFails(t *testing.T) {
 
 		reserved, staged := newHalt(), newHalt()
 		s.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
-			switch {
-			case call.Op == blobtest.OpDelete:
+			switch call.Op {
+			case blobtest.OpDelete:
 				staged.await()
-			case call.Op == blobtest.OpGetRange:
+			case blobtest.OpGetRange:
 				reserved.await()
 			}
 			return s.beforeBlob(ctx, call)
