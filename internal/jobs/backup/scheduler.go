@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/kv"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -74,7 +75,7 @@ func (s *Service) tend(ctx context.Context, seen *wire.ScheduleRow, now hlc.Time
 	if seen.Schedule.Keep == 0 {
 		return s.startUpkeep(ctx, seen, now)
 	}
-	lost, err := s.cfg.Protocol.LostUntil(ctx, keys.Table(scheduleTable))
+	lost, err := ingest.LostUntil(ctx, s.cfg.DB.Router(), keys.Table(scheduleTable))
 	if err != nil {
 		return err
 	} else if lost <= seen.Since {

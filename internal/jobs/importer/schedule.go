@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
@@ -96,7 +97,7 @@ func (s *Service) ListPurgeSchedules(ctx context.Context, _ *api.ListPurgeSchedu
 	if err != nil || len(all.Schedules) == 0 {
 		return &api.ListPurgeSchedulesResponse{}, err
 	}
-	lostUntil, err := s.cfg.Protocol.LostUntil(ctx, span.Key(schedulesKey()))
+	lostUntil, err := ingest.LostUntil(ctx, s.cfg.DB.Router(), span.Key(schedulesKey()))
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -147,6 +148,12 @@ func (f *backfill) open(ctx context.Context) error {
 	alive, err := f.edit(ctx, f.index, func(record *wire.IndexRecord) { record.Mirror = nil })
 	if err != nil {
 		return err
+	}
+	// A recovery while the nodes run ends only the indexes that are whole, and the keeper may be slower than this job (N5).
+	if lost, err := ingest.LostUntil(ctx, f.DB.Router(), f.index.Rows()); err != nil {
+		return err
+	} else if lost >= f.index.Created {
+		return api.Errorf(api.Code_UNAVAILABLE, "rows of the index %q have lost history, so it will be filled again", f.index.Name)
 	}
 	// A range may have been opened before, at an earlier time, but none at a later one than it answers.
 	from, err := f.step(ctx, f.index.Entries(), wire.IndexStep_OPEN, f.index, max(f.saved.Read, f.saved.Written, alive))

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -95,17 +96,17 @@ func (p *Protocol) RanIntoLoss(ctx context.Context, id uint64) (bool, error) {
 }
 
 func (p *Protocol) ranIntoLossIn(ctx context.Context, id uint64, s span.Span) (bool, error) {
-	until, err := p.LostUntil(ctx, s)
+	until, err := LostUntil(ctx, p.router, s)
 	if err != nil || until == 0 {
 		return false, err
 	}
 	return job.RanAt(ctx, p.statuses.db, id, until)
 }
 
-// LostUntil returns when some of the cluster's own rows last lost history, or zero.
-func (p *Protocol) LostUntil(ctx context.Context, s span.Span) (until hlc.Timestamp, err error) {
+// LostUntil returns when some keys last lost history, or zero. Users' ranges tell only of a loss within their history.
+func LostUntil(ctx context.Context, router *route.Router, s span.Span) (until hlc.Timestamp, err error) {
 	anyImport := &wire.ImportStep{Import: 1, Step: wire.ImportStep_INQUIRE}
-	err = p.router.Each(ctx, s, 1, func(s span.Span) *wire.Request {
+	err = router.Each(ctx, s, rangesAtOnce, func(s span.Span) *wire.Request {
 		return &wire.Request{Key: s.Start, End: s.End, ImportStep: anyImport}
 	}, func(_ span.Span, resp *wire.Response) error {
 		until = max(until, resp.Recovered)
@@ -190,7 +191,7 @@ func (p *Protocol) evidenceOfDecision(ctx context.Context, entry *wire.ImportEnt
 			}
 		}
 	}
-	lostUntil, err := p.LostUntil(ctx, span.Key(entryKey(entry.Id)))
+	lostUntil, err := LostUntil(ctx, p.router, span.Key(entryKey(entry.Id)))
 	if e.lost = lostUntil >= written; err != nil || e.rule() != askRanges {
 		return e, err
 	}

@@ -171,7 +171,7 @@ func TestLossIsRememberedBeyondTheHistoryOfTheClustersOwnTables(t *testing.T) {
 	later := c.hold(state{"n": "imported"})
 	c.eventually("a collection of all history", func() bool {
 		oldest, err := c.KV(2).Router().Do(t.Context(), &wire.Request{Key: keys.Systems.Start, End: keys.Systems.End, Collect: &wire.Collect{Oldest: uint64(c.now("").at)}})
-		lost, _ := ingest.New(c.KV(2), ingest.Limits{}).LostUntil(t.Context(), keys.Systems)
+		lost, _ := ingest.LostUntil(t.Context(), c.KV(2).Router(), keys.Systems)
 		return err == nil && oldest.Oldest > lost
 	})
 	_, err := c.db.CommitImport(c.patience(), id)
