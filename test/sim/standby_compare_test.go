@@ -30,19 +30,25 @@ func TestStandbysReplicasAreCompared(t *testing.T) {
 		b.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 		b.write(waybill.NewTxn().Put([]byte("s/drill"), shipment("Bonn", 1)))
 		router, rows := b.node(1).node.Load().KV().Router(), keys.User(byDepot.Prefix)
-		digest := func(node int, page *wire.DigestPage) (*wire.DigestResponse, error) {
-			conn, err := router.Conn(b.within(patience), b.node(node).process.node.Store())
+		digest := func(store wire.StoreID, page *wire.DigestPage) (*wire.DigestResponse, error) {
+			conn, err := router.Conn(b.within(patience), store)
 			require.NoError(t, err)
 			return wire.NewReplicasClient(conn).Digest(b.within(patience), page)
 		}
-		held := b.rangeOf("s/drill")
-		before, err := digest(held.Leaseholder, &wire.DigestPage{Start: rows, End: keys.User([]byte("t"))})
-		require.NoError(t, err)
+		var held *wire.Route
+		var before *wire.DigestResponse
+		require.NoError(t, await(func() error { // The lease may be moving.
+			described, err := router.Do(b.within(patience), &wire.Request{Key: rows, Describe: &wire.Describe{}})
+			require.NoError(t, err)
+			held = described.Routes[0]
+			before, err = digest(held.Holder, &wire.DigestPage{Start: rows, End: keys.User([]byte("t"))})
+			return err
+		}))
 		require.Len(t, b.rejoin(standbyURL), 1)
 		a.ship(300, "Riga", false)
 		b.awaitApplied(a.link(waybill.BackupOptions{}).End)
-		for _, node := range held.Replicas {
-			_, err := digest(node, before.Page)
+		for _, replica := range held.Range.Replicas {
+			_, err := digest(replica.Store, before.Page)
 			require.ErrorContains(t, err, "has changed meanwhile", "a late answer would make the holder odd")
 		}
 		requireCompared(600)
