@@ -18,6 +18,8 @@ test("keys of several parts are those of all clients", () => {
 // npm installs from a git URL only what lies at the repository's root.
 test("the root's package is this one", () => {
   const [own, root] = ["package.json", "../../package.json"].map((file) => JSON.parse(readFileSync(file, "utf8")));
-  for (const field of ["name", "version", "license", "engines", "dependencies", "devDependencies"]) assert.deepEqual(root[field], own[field]);
+  for (const field of ["name", "version", "license", "engines", "dependencies"]) assert.deepEqual(root[field], own[field]);
+  // It builds no tests, and so needs none of their tools.
+  for (const tool of ["typescript", "@types/node"]) assert.equal(root.devDependencies[tool], own.devDependencies[tool]);
   for (const field of ["exports", "types"]) assert.equal(root[field], own[field].replace("./", "./clients/typescript/"));
 });
