@@ -46,3 +46,44 @@ These were all in what `status` prints. [The advice is mended](../bugs/1182-advi
 - It offers `node decommission N` for each node of a dead zone, where the runbook wants none, or all in one command.
 - It names three silent nodes at most. So it left out the fourth, which was the one to start at once, and blamed the network or overload.
 - It counts a running node with an old disk as silent, and points to `recover`. Only that node's log told the reader why.
+
+## A third reading
+
+A third newcomer, a model, had the README, the rewritten `docs/`, the changelog and the program's output. It used real processes with TLS, on four cores of a loaded machine. Each trial was made once. None lost a write that should have stayed, or gave a wrong row.
+
+| Task | Result |
+|---|---|
+| Deploy three nodes; index; both drills | Worked as written. The steps with systemd were not tried |
+| Export 20,001 rows, and then a put and a deletion | DuckDB, with the page's query, gave the same count and sum as a scan |
+| Upgrade three nodes from `7f87533c`, and roll back | All 40 puts meanwhile succeeded and stayed. The old program verified the chain that both had written |
+| Size 10 TB at 500,000 requests a second | 30 nodes, each with 8 cores, 32 GiB, 2 TB and 16,700 disk reads a second. This is the page's arithmetic, and was not run |
+
+| Feature | Beside | Result |
+|---|---|---|
+| `wait`, by command and HTTP | A killed node; an aborted import and then a committed one of its key; a recovery of its range | Each gave the first committed version. A wait on an old primary was refused once that had rejoined |
+| `history`, by command and HTTP | Imports, a rejoin, a recovery | It had the right versions and authors, and none that a rejoin gave up |
+| `backup serve` | TLS | The same fingerprint as a restore. Writes, waits and lookups were refused with their reasons |
+| A takeover from a paused primary, which then rejoined | Two indexes, exports | The three later writes were in the file. Fingerprints, lookups and exports agreed in both clusters, and an export's cursor from the lost time was refused |
+| A rejoin after a drill, which gave up 150,000 of 1.6 M rows | A node killed after 0.4 s | It took 1.9 s, and the fingerprints agreed. Lookups were refused while the index was being filled, and right afterwards |
+| `recover run` | Two of five nodes killed, an index | It took 29 s, and all 20,000 rows stayed. One node came back empty and one with its disk, and the cluster was healthy 12 s later |
+| `caller set --rate 200` | That caller offering 3,000 requests a second to three nodes | It was answered about 370 a second, and its failures named the rule. Another caller's get was not held up |
+
+The console's page on latency was read after three slowdowns, beside 500 requests a second. It named each: the node that was paused for 5 s, the import of 1.2 M rows with its file, and the caller that sent 40,000 requests a second.
+It listed two more with no cause, when the benchmark was loading its rows and comparing them.
+
+What the reader stumbled on, all since mended:
+
+- The account of an aborted import said only that reads pass over tagged rows. By that, a read could see half an import while the ranges store its commit.
+- That each write raises the floor came late, in a clause. The hedged read's 25 ms did not say when each side starts to count.
+- The `curl` on the page on serving a backup fails for good, with no message, in a shell that has followed the page on deploying.
+- A plain `import run` refuses a rejoin's file if any of its keys has a row. The page did not say that a rejoin drops later indexes.
+- `index check` counts stale entries, which the manual did not explain.
+- Sizing asked for the largest number of nodes among rows of which only one gives such a number, and did not say how many leases there are.
+- The console gave a p99 of 5,106 ms for the pause, where the callers' worst in any 10 s was 213 ms.
+
+These are in the program, and are not mended:
+
+- `recover run` said that a range keeps "writes up to" a time before an import's commit, though it kept the import. That time does not count an import's commit.
+- A `wait` whose `--timeout` is up fails with `unavailable`, so a script cannot tell it from an outage by the code.
+- `status` had no note for disks at 86%, which is past the 85% at which repair stops.
+- The console lists a caller that went from no requests to three a second among a slowdown's causes.
