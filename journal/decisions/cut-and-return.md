@@ -16,7 +16,7 @@ A build that noted each step of every lease, each slow call's hops and each long
 | | A replica that was cut off, or had just returned, kept calls for 250 ms | The first refuses them at once, and the second after 40 ms |
 | | The old holder fell silent between its order and its vote, and no caller named it | The two parties to a handoff watch each other while a request waits |
 
-Four of the six first runs had a call of 2 s at the cut. It was not reproduced, so which fix ended it is not known. No later run at that rate had one.
+Four of the six first runs had a call of 2 s at the cut. It was not reproduced, so which fix ended it is not known. None of six later runs had one.
 
 ## The load of a failover
 
@@ -37,7 +37,24 @@ Slow calls in the cut's first second, of about 214,000 reads and 16,000 transact
 - An urgent event searched the whole inbox, and had a sync and packets of its own. It now searches only if its range has something there, and a crowded loop sends at once only every millisecond.
 - Raft read up to 8 MiB of single entries for a returning follower in one step. It now reads 2,048 at most.
 
-A busy range's handoff is now urgent from its start, so that its two votes sync side by side. That came after these runs.
+A busy range's handoff is now urgent from its start, so that its two votes sync side by side. That came after these runs, and was not measured alone.
+
+## The main job
+
+`cfff13fe`, which also has other work on CPU and on clients' backlogs, took turns with `7f87533c`. No request failed, and no answer was wrong. Cells are p99 / p99.9 / slowest in ms.
+`7f87533c` reports its 20 s of faults only apart, so its cells have those, and not the whole run.
+
+| Build | Cores that the host took | Per core-second | Reads | Transactions | Calm p99 |
+|---|---|---|---|---|---|
+| `7f87533c` | 0.38 | 40,740 | 1,589 / 2,392 / 2,933 | 1,925 / 2,556 / 2,900 | 9.3; 36 |
+| Now | 0.07 | 45,606 | **9.0** / 18 / 115 | **36** / 91 / 502 | 8.9; 34 |
+| `7f87533c` | 0.03 | 43,113 | 1,581 / 2,130 / 3,129 | 1,991 / 2,327 / 2,966 | 8.5; 33 |
+| Now | 0.02 | 45,096 | 16.5 / 274 / 655 | 108 / 406 / 1,012 | 28; 143 |
+| `7f87533c` | 0.01 | 45,043 | 1,352 / 2,015 / 3,916 | 1,778 / 2,097 / 3,916 | 8.4; 32 |
+| Now | 0.01 | 46,177 | **8.8** / 18 / 115 | **35** / 91 / 212 | 8.6; 32 |
+
+**The limits held in two runs, where the target is three.** The second run's reads had a p99 of 492 ms in the second before the cut, at about the end of the import that commits. That was not traced.
+Nor were its call of 1 s in the cut's second, and the first run's calls of 0.5 s.
 
 ## Stores that are half there
 
@@ -60,7 +77,7 @@ A deaf holder could have stepped down by itself, with no new field. But it canno
 
 ## What stands in the way
 
-- **The calm seconds alone have a p99 of 8.9 to 9.7 ms,** so any theft by the host breaks the limit. By estimate, most of their slow reads meet a handoff: 2,000 a second do, and one takes 8 ms.
+- **The calm seconds alone have a p99 of 8.6 to 9.7 ms,** so a little theft by the host breaks the limit. By estimate, most of their slow reads meet a handoff: 2,000 a second do, and one takes 8 ms.
 - Followers still read for hedges on their loops, which is most of the loops' 50 to 80 ms at a cut.
 - A holder whose loops stand still answers hails, and keeps its writes waiting. Its backlog could count as silence, but all stores of a starved cluster have one.
 - A node votes only 1.8 s after its restart. It could sooner for a holder that has vouched for it, but that holder may still rest on a permit of the earlier run.

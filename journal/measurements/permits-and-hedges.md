@@ -5,6 +5,7 @@ No run that ended had a wrong answer. Rows are in the order of the runs, and tim
 
 ## The main job
 
+[Later runs](../decisions/cut-and-return.md#the-main-job) replace these.
 The trunk is `18b89e68`. Cells are p99 / p99.9 / slowest. `7f87533c` reports its calm seconds and its faults only apart, so its cells have the faults'. No request failed.
 
 | Build | Cores that the host took | Per core-second | Reads | Transactions | Calm p99 |
