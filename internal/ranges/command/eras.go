@@ -71,6 +71,8 @@ const (
 	ShowAt
 	// ScanOn asks for more of a scan that began at the present.
 	ScanOn
+	// ScanAnew is ScanOn where a recovery changes nothing: no row has been given, or the time is one that a standby has from its primary.
+	ScanAnew
 	// ReadOn asks for a state that agrees with what a transaction has read.
 	ReadOn
 	// FollowTo ends a feed's period there, or is a standby's look at its own rows.
@@ -95,7 +97,8 @@ const (
 var refused = [...][]Cause{
 	ReadAt:     {WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, ReadEmpty, GivenUp},
 	ShowAt:     {Reverted, BeforeFill},
-	ScanOn:     {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
+	ScanOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
+	ScanAnew:   {BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
 	ReadOn:     {BeforeLoss, BeforeRun, WhileEmpty, LeftWithPrimary, BeforeWidening, Unnoted, GivenUp},
 	FollowTo:   {GivenUp, WhileEmpty, LeftWithPrimary},
 	CutAt:      {BeforeLoss},

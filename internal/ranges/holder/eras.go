@@ -65,8 +65,12 @@ func (h *core) checkTimes(c *Call) error {
 		if err := check(command.ShowAt, cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp())); err != nil && !req.InTxn && !req.Get.GetReverts() {
 			return err
 		}
+		use := useOfRead(req)
+		if use == command.ScanOn && (isProbe(req) || req.Scan.Timestamp <= h.state.Standby.GetComplete()) {
+			use = command.ScanAnew
+		}
 		// A link's start is judged by the record of its parent instead.
-		return check(useOfRead(req), cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp(), req.History.GetTimestamp(),
+		return check(use, cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp(), req.History.GetTimestamp(),
 			req.Export.GetEnd(), req.Witness.GetEnd(), c.timestamp))
 	}
 }
@@ -77,12 +81,11 @@ func isBare(req *wire.Request) bool {
 	if step := req.ImportStep; step != nil {
 		return step.Step == wire.ImportStep_BEGIN && !step.Unproven
 	}
-	// So a revert asks whether a range covers its time. No row has been given before it, or the scan would have begun.
-	if req.Scan.GetLimit() == 1 && !req.Begun && !req.InTxn {
-		return false
-	}
-	return req.Run == 0 && !req.Export.GetUnproven()
+	return !isProbe(req) && req.Run == 0 && !req.Export.GetUnproven()
 }
+
+// isProbe recognises how a revert asks whether a range covers its time. No row has been given before it, or the scan would have begun.
+func isProbe(req *wire.Request) bool { return req.Scan.GetLimit() == 1 && !req.Begun && !req.InTxn }
 
 // onlyIf returns a time if it is wanted, or else zero.
 func onlyIf(wanted bool, ts hlc.Timestamp) hlc.Timestamp {
@@ -229,7 +232,7 @@ func remedy(use command.Use, cause command.Cause) string {
 		risk += ". " + untilAlone
 	}
 	switch use {
-	case command.ReadAt, command.ShowAt, command.ScanOn, command.ReadOn, command.FollowTo:
+	case command.ReadAt, command.ShowAt, command.ScanOn, command.ScanAnew, command.ReadOn, command.FollowTo:
 		return "read again at a later time"
 	case command.ImportOn:
 		return "make the input again from a new snapshot" + risk
