@@ -107,3 +107,42 @@ Four tests lost the mark of a known issue with their limits unchanged, and two n
 
 The slip `old disk mounted` failed in about one run of eight on a busy machine. The node's replicas had been rebuilt elsewhere, so no range needed its disk, and the wrong one rightly got a new life.
 Replicas moved there, and the test then threw that disk away too. It now has the two nodes share a range first. Another model found no assertion weaker and no fault of the product, but an old disk that shares no range is no longer played.
+
+## With recovery while running, rejoining, and tests that repeat
+
+A third model, which wrote none of these changes, read the changed lines of the tests, the planted bugs and `.ci` since 2680a148. It ran only those that it mended.
+
+### Weaker without need, and mended
+
+| Test | What had happened | Now |
+|---|---|---|
+| All 18 of `test/sinks` and `test/parquet` that run on simulated time | CI skipped them. Its ordinary stages leave out such tests, and the new stages looked for their packages only by `main_test.go` | The stages find them, and they pass there, also under the race detector |
+| `NodeThatIsShortOfCoresToleratesNoLateCommits` | It reset the credit before each period, and so saw only a cut in the last. The case of one stall would have passed with a cut at that stall | A cut in any period counts |
+| `CutOffHolderServesNoStaleRead`, `GetDoesNotPassBelowAWrittenPart`, the repeat of an own ID after a recovery | Their authors found that their planted bugs were missed, with permits on or by a race | The first runs without permits again, the second both ways, and the third has a scene of its own |
+
+### Weaker, by a decision
+
+| What | Verdict |
+|---|---|
+| Under the race detector, each seed and scene of the simulator ends after 30 s of CPU | **Weaker.** A race in the later part of a long scene is no longer found. Its assertions still run to the end without the detector. A hang counts as a sample there too |
+| Tests on simulated time run in CI only on the runtime that repeats | **Weaker.** CI sees one order of goroutines for each test and version of the code, where each run used to try another |
+| `EvenlySlowClusterMovesNoLease` has `quick_failover` off for the 7 s around its slowdown | **Weaker, and it hides what the default does.** The old scene failed in one run of three: when all links turn slow at once, holders are ousted. The test now shows only that a cluster which is already slow moves no lease. No test marks the rest |
+| `NodeThatIsShortOfCoresToleratesNoLateCommits` has commits of 50 ms, not 100, after a second of holding back | Stricter where it requires a cut, and weaker where it forbids one: those two cases fail at 100 ms. That follows from [the decision](../decisions/credit-on-a-fleet.md) |
+| Tests on real sockets that forbid levelling also turn `quick_failover` off | Weaker: they no longer meet permits. On simulated time they do |
+| The stores' tests run with permits and hedges | It closes the gap above, and opens a smaller one: few of them now cover a cluster whose upgrade is unfinished. Two were blunted, and planted bugs showed it. One that has no planted bug could be blunted unseen |
+| `StarvedStoresTakeOneBackThatHasLostItsLastSplits` stays without permits | As before. With them it takes about 11 s of its 10, so its limit is not shown for the default |
+| The courier's case `slow` delays only the request's own messages | Weaker: a peer that is slow in everything for 400 ms now counts as silent, and the case no longer plays that |
+| `PrimaryThatWasPausedTakesNoWriteAfterATakeover` repeats on `unavailable` | Sound. No write may succeed, and the last answer must be `read_only`. It no longer requires that at the first try |
+| Six more packages are left out of the race detector's stage | Sound as far as they keep to one goroutine, which nothing checks |
+| The hang limit is ten times as long under the race detector. Simulated listeners hold no real port | Sound. Neither is an assertion |
+
+### Outdated, and replaced by one as strict
+
+| Tests | Replacement |
+|---|---|
+| `CommitThatAssumesAgreesWithNoOtherRead` | `CommitThatAssumesAgreesOnlyWithRowsOfItsProof` has its refusal and the new bound. The control with a commit that assumes nothing is gone from it. The other tests of assumed adds keep all their cases |
+| `RunbookPlannedSwitch` | `StandbysPageWorksWhenPasted` has its refusals, fingerprint and event. It does not look for `checked` in the output, and returns by a takeover. `RejoinKeepsTheIndexesThatWereWhole` switches back |
+| `ArchitectureHasEveryRuleAndFileThatIsCited`, and the checks of links, names and commands | Stricter: all rules' letters, and more pages |
+| `IdleRangesSendNothing`, `UnvouchedReplicaAcknowledgesNothing`, and six that get permits before a cut | They allow only notes of permits, the first only during its read. The other assertions are the same |
+| `QuickStoreElectsBesideAStarvedOneWithoutAStorm` | It lost the mark of a known issue, with the same limits |
+| Planted bugs of X8, R7 and R20, whose text moved | The same edits |
