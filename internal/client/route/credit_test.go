@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
@@ -28,5 +30,40 @@ func TestFailoverIsNotedBeforeTheOtherReplicasHaveAnswered(t *testing.T) {
 		go c.take(ctx, hop{store: 2})
 		synctest.Wait()
 		require.True(t, r.backlog.failover.Load())
+	})
+}
+
+// A redirected call costs many times what it does in a batch. If those that had waited for credit met redirects, a backlog would
+// lower the rate at which it is served, and so never end.
+func TestCallWhoseLeaseLeftWhileItWaitedForCreditIsNotSent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var node bytes.Buffer
+		s := unattendedSession(t, &node)
+		r, left, kept := s.link.router, routeOf(1, "a", "m", 1, 1, 1), routeOf(2, "m", "z", 1, 1, 1)
+		r.table.Learn(left, kept)
+		s.free(0, admission.OneCall)
+		enqueue := func(key string, route *wire.Route) *waiter {
+			w := r.waiters.Get().(*waiter)
+			if w.setGet([]byte(key), 0, 0, r.table.Hint([]byte(key), false)); route != nil {
+				w.to = destination{route: route, store: route.Holder}
+			}
+			s.enqueue(w)
+			return w
+		}
+		enqueue("opening", nil)
+		stale := []*waiter{enqueue("by hint", nil), enqueue("by route", left)}
+		enqueue("staying", kept)
+		r.table.Move([]*wire.Move{{Range: 1, Start: left.Range.Start, Holder: 2, Term: 2}})
+		s.release(1)
+		synctest.Wait()
+		require.Contains(t, node.String(), "staying")
+		require.NotContains(t, node.String(), "by ")
+		for _, w := range stale {
+			c := call{picker: picker{route: left}, router: r, req: &wire.Request{Key: []byte("b"), Get: &wire.Get{}}}
+			require.Nil(t, c.responseOf(t.Context(), r.await(t.Context(), s, w)))
+			require.EqualValues(t, 2, c.route.Holder)
+			require.Equal(t, admission.Moved, c.stage(t.Context()))
+			require.False(t, c.doubt)
+		}
 	})
 }
