@@ -42,6 +42,9 @@ const (
 	decay      = 0.95
 	headroom   = 4
 	leastShare = 4
+	// A sender tells its use only when it sends, which one without credit cannot. So what it has told lasts for a while,
+	// or a stall would pass for an idle moment, and the next cut would start from nothing.
+	busiestHalfLife = 400 * time.Millisecond
 )
 
 // regulator sets the one credit that a node grants each of its senders. Those who want less use less, so the
@@ -52,7 +55,7 @@ type regulator struct {
 	// burst is the calls that all senders together may send to a node that has been idle.
 	burst   float64
 	senders int
-	// calls is the credit, and busiest the most that a sender used in the last period.
+	// calls is the credit, and busiest the most that a sender has used of late.
 	calls, busiest float64
 	load           float64
 }
@@ -82,7 +85,7 @@ func (r *regulator) resting() bool {
 
 // endPeriod is told what the queues did in the time that has passed, and the most credit that a sender used.
 func (r *regulator) endPeriod(passed time.Duration, samples [queues]sample, busiest int) {
-	r.load, r.busiest = 0, float64(busiest)
+	r.load, r.busiest = 0, max(float64(busiest), r.busiest*halved(passed, busiestHalfLife))
 	heldBack := r.busiest > r.calls/2
 	r.tolerance.update(samples[Commits], passed, heldBack)
 	tolerated := [queues]time.Duration{Commits: min(r.tolerance.limit, mostTolerated)}

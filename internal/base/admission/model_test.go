@@ -31,6 +31,8 @@ type model struct {
 	// The regulator's timer was set at began, and runs late. timerLate, if set, says how late it runs each time.
 	began, late time.Duration
 	timerLate   func() time.Duration
+	// held, if set, is asked in each millisecond whether the node's answers wait, as for followers that do not run.
+	held func() bool
 }
 
 type sender struct {
@@ -94,7 +96,9 @@ func (m *model) run(d time.Duration, perMilli int) tally {
 			m.queue[0].answers = m.now + m.delay
 			m.answered, m.queue = append(m.answered, m.queue[0]), m.queue[1:]
 		}
-		m.answer()
+		if m.held == nil || !m.held() {
+			m.answer()
+		}
 		m.tick()
 	}
 	return m.count

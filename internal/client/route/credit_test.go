@@ -39,12 +39,13 @@ func TestCallWhoseLeaseLeftWhileItWaitedForCreditIsNotSent(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var node bytes.Buffer
 		s := unattendedSession(t, &node)
-		r, left, kept := s.link.router, routeOf(1, "a", "m", 1, 1, 1), routeOf(2, "m", "z", 1, 1, 1)
+		r, left, kept := s.link.router, routeOf(1, "a", "m", 1, 1, 1), routeOf(2, "m", "z", 2, 1, 1)
 		r.table.Learn(left, kept)
 		s.free(0, admission.OneCall)
 		enqueue := func(key string, route *wire.Route) *waiter {
 			w := r.waiters.Get().(*waiter)
-			if w.setGet([]byte(key), 0, 0, r.table.Hint([]byte(key), false)); route != nil {
+			w.setGet([]byte(key), 0, 0, r.table.Hint([]byte(key), false))
+			if route != nil {
 				w.to = destination{route: route, store: route.Holder}
 			}
 			s.enqueue(w)
