@@ -27,8 +27,8 @@ const (
 //
 // Commits are late in a queue, but also behind a failover, a follower that is catching up, or a disk that others use.
 // Their time does not tell which. Throughput does: a queue can be shortened for nothing, while in the other cases fewer
-// commits at once are just fewer commits. So the tolerance shrinks while senders are held back, and is restored for
-// as long as that costs throughput. A node that is short of cores gives it all up at once, but only after senders have been
+// commits at once are just fewer commits. So the tolerance shrinks while senders are held back, and is restored as
+// soon as that costs throughput. A node that is short of cores gives it all up at once, but only after senders have been
 // held back for a while: a host that stalls a node now and then makes its timer just as late.
 type tolerance struct {
 	limit time.Duration
@@ -52,7 +52,7 @@ func (t *tolerance) update(s sample, passed time.Duration, heldBack bool) {
 	case !heldBack:
 		t.limit, t.best = time.Duration(min(float64(t.limit)/kept, float64(fullTolerance))), t.rate
 	case t.rate < needed*t.best:
-		t.limit = fullTolerance // The best stands, or each trial could lose as much again.
+		t.limit, t.best = fullTolerance, t.rate
 	case starved && t.limit <= mostTolerated:
 		t.limit = targets[Commits].least
 	default:
