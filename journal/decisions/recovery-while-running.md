@@ -24,7 +24,9 @@ The surveys, the planner, the share and the code that carries it out are those o
 | Kept clients away until outcomes were marked | Holders apply the marks from memory until they are written. A recovered range of own IDs makes commits wait |
 | Bounded the commits in doubt by its own end | They end where the attempts do, a whole wait before any is marked. So no commit in flight is refused |
 | Had every job resumed by a new owner | Owners let their jobs go, but for imports while the cluster's tables are sound. A commit counts their rows |
-| Ended every index | A recovered range shows no row until the indexes over it have ended. Other indexes stay |
+| Ended every index | A recovered range shows no row until the indexes over it have ended. Other whole indexes stay, and none opens over such rows ([2962](../bugs/2962-index-opened-over-recovered-rows.md)) |
+| Ended every restore | One fails if a range of own IDs was recovered meanwhile ([2960](../bugs/2960-restore-across-a-recovery.md)) |
+| Ended every scan of the present | A recovered range refuses more of one that began before ([2963](../bugs/2963-scan-across-a-recovery.md)) |
 
 ## Results
 
