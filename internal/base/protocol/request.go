@@ -73,7 +73,8 @@ var requestFields = map[protoreflect.FullName]uint32{
 // wholeRequests names those of which every field is new, so that a refusal does not blame their first.
 var wholeRequests = map[protoreflect.Name]string{
 	"CreateIndexRequest": "an index", "CheckIndexRequest": "an index", "DropIndexRequest": "an index", "StartExportRequest": "an export to a URL",
-	"RecoverRequest": "a recovery while the nodes run",
+	"RecoverRequest": "a recovery while the nodes run", "SetCallerRequest": "a rule for a caller", "RemoveCallerRequest": "a rule for a caller",
+	"SetReplicasRequest": "a number of replicas for a span", "PrepareRejoinRequest": "a rejoin",
 }
 
 // IsOrder reports whether a gRPC method is one of the public ones whose requests other nodes may act on, as through a job's record.
