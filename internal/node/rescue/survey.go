@@ -90,7 +90,7 @@ type Replica struct {
 	// Descriptors are the applied one and each later one in the log.
 	Descriptors []*wire.Descriptor
 	Term, Index uint64
-	// Written is at or above its last write.
+	// Written is at or above its last write, and the commit of each import that it shows.
 	Written hlc.Timestamp `json:",string"`
 	// Floor is below every write that it may have missed, or that other replicas may have dropped, but for those of its parts.
 	Floor hlc.Timestamp `json:",string"`
@@ -231,7 +231,7 @@ func (s *Survey) add(store share.Store, m command.Machine, parent uint64, floor 
 		if imp.Undecided() {
 			r.Imports = append(r.Imports, imp.Id)
 		} else if at := m.State.Committed(imp.Id); at != 0 {
-			s.Commits[imp.Id], r.Reached = at, max(r.Reached, at)
+			s.Commits[imp.Id], r.Reached, r.Written = at, max(r.Reached, at), max(r.Written, at)
 		}
 	}
 	return err
