@@ -52,7 +52,7 @@ func changesCommand(a *app) *cobra.Command {
 	since, until := addTimeFlag(cmd, "since", "start after this time").withStamp(cmd), addTimeFlag(cmd, "until", "end with this time")
 	o := addFeedFlags(cmd)
 	cmd.Flags().BoolVar(&o.Follow, "follow", false, "go on until interrupted; without --since or --cursor, start at the present")
-	cmd.MarkFlagsOneRequired("since", "cursor", "follow")
+	requireOne(cmd, "say where to start: give --since T, such as --since -1h, or --cursor C, or --follow for the present", "since", "cursor", "follow")
 	cmd.MarkFlagsMutuallyExclusive("until", "follow")
 	cmd.RunE = a.job(since.stamped(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		o.Since, o.Relative, o.Until = since.at, since.relative(), until.at
@@ -76,7 +76,7 @@ func archiveChangesCommand(a *app) *cobra.Command {
 	keys := addOptionalSpanFlags(cmd)
 	since, until := addTimeFlag(cmd, "since", "start after this time").orLatest(), addArchiveTimeFlag(cmd, "until", "end with this time, by default latest")
 	o := addFeedFlags(cmd)
-	cmd.MarkFlagsOneRequired("since", "cursor")
+	requireOne(cmd, "say where to start: give --since T, such as --since -1h, or --cursor C", "since", "cursor")
 	cmd.RunE = a.archive(func(ctx context.Context, archive *waybill.Archive, _ []string) error {
 		o.Since, o.Relative, o.Until = since.at, since.relative(), until()
 		return a.printChanges(archive.Feed(ctx, keys(), *o), false)

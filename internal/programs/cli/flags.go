@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,16 @@ import (
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
+
+// requireOne refuses, with advice on what to type, a command line that has none of the flags.
+func requireOne(cmd *cobra.Command, advice string, flags ...string) {
+	cmd.Args = cobra.MatchAll(cmd.Args, func(cmd *cobra.Command, _ []string) error {
+		if !slices.ContainsFunc(flags, cmd.Flags().Changed) {
+			return errors.New(advice)
+		}
+		return nil
+	})
+}
 
 // spanFlags is a command's SPAN: --prefix, or --from and --to.
 type spanFlags struct{ prefix, from, to string }
