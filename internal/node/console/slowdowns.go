@@ -19,6 +19,8 @@ const (
 	namedMs = 100
 	// A caller is named if it made surgeFactor times its usual requests, and the rise is a surgeShare of all callers' requests.
 	surgeFactor, surgeShare = 3, 0.2
+	// On an idle cluster any caller has that share, so the rise must also be of so many requests a second.
+	leastSurge = 100
 	// A page lists so many slowdowns, and each so many nodes, jobs and callers.
 	listedSlowdowns, listedCauses = 20, 3
 )
@@ -156,7 +158,7 @@ func (h *lastHour) surges(newest, end int, slow []bool) (found causes) {
 			calm[i] = rates[age]
 		}
 		slices.Sort(calm)
-		if usual := calm[len(calm)/2]; peak > surgeFactor*usual && peak-usual >= surgeShare*all {
+		if usual := calm[len(calm)/2]; peak > surgeFactor*usual && peak-usual >= max(surgeShare*all, leastSurge) {
 			found = append(found, cause{peak - usual, fmt.Sprintf("Caller %s made up to %s requests a second, and usually makes %s.", name, showRate(peak), showRate(usual))})
 		}
 	}
@@ -170,6 +172,9 @@ func describeJob(j *api.Job) string {
 	}
 	if j.State.Finished() {
 		until = j.State.Name() + " at " + showClock(j.Finished)
+	}
+	if j.State == api.Job_CANCELLED {
+		until = "was " + until
 	}
 	return fmt.Sprintf("Job %d (%s%s) began at %s and %s: %s", j.Id, j.Kind, by, showClock(j.Created), until, j.Description)
 }
