@@ -81,9 +81,9 @@ What the reader stumbled on, all since mended:
 - Sizing asked for the largest number of nodes among rows of which only one gives such a number, and did not say how many leases there are.
 - The console gave a p99 of 5,106 ms for the pause, where the callers' worst in any 10 s was 213 ms.
 
-These are in the program, and are not mended:
+These were in the program, and have been mended since:
 
 - `recover run` said that a range keeps "writes up to" a time before an import's commit, though it kept the import. That time does not count an import's commit.
 - A `wait` whose `--timeout` is up fails with `unavailable`, so a script cannot tell it from an outage by the code.
-- `status` had no note for disks at 86%, which is past the 85% at which repair stops.
+- `status` had no note for disks at 86%, which is past the 85% at which repair stops. Here the manual was wrong: the share is of the space that other files leave.
 - The console lists a caller that went from no requests to three a second among a slowdown's causes.
