@@ -2,16 +2,10 @@ package waybill
 
 import (
 	"context"
-	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/peer"
+	"math"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/client/route"
-	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/client/control"
 )
 
 // Status describes a cluster's health. Its counts include the cluster's own ranges.
@@ -47,115 +41,13 @@ func Init(ctx context.Context, endpoints []string, opts ...Option) (cluster stri
 	if o.rpc.Cluster != "" {
 		return "", api.Errorf(api.Code_REFUSED, "cluster %s is expected, and a new one would have another ID", o.rpc.Cluster)
 	}
-	next := 0
-	// reason is what a node last said that it waits for. unanswered is from a call that may have been acted on.
-	var reason, unanswered error
-	err = whileUnavailable(ctx, func() error {
-		nodes := o.rpc.Resolve(ctx, endpoints).Addresses
-		if err := route.CheckNoCluster(ctx, nodes, o.rpc); err != nil {
-			return err
-		}
-		conn, err := rpc.Dial(nodes[next%len(nodes)], o.rpc)
-		next++
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		call := func(dryRun bool) error {
-			var reached peer.Peer
-			resp, err := api.NewSetupClient(conn).Init(ctx, &api.InitRequest{AssumeNew: o.assumeNew, DryRun: dryRun}, grpc.Peer(&reached))
-			cluster = resp.GetCluster()
-			switch {
-			case !api.HasCode(err, api.Code_UNAVAILABLE) || reached.Addr == nil:
-			case conn.GetState() == connectivity.Ready && pace.InTime(ctx):
-				next-- // The node is there, and says what it waits for.
-				reason = err
-			case !dryRun:
-				unanswered = err
-			}
-			return err
-		}
-		// A wait ends by cutting a call short, so it is made of calls that can found nothing.
-		if reason != nil {
-			if err := call(true); err != nil || cluster != "" {
-				return err
-			}
-		}
-		return call(false)
-	})
-	switch {
-	case err != nil && unanswered != nil:
-		return "", api.Errorf(api.Code_OUTCOME_UNKNOWN, "a cluster may or may not have been founded, which 'waybill status' tells: %v", api.AsError(err))
-	case api.HasCode(err, api.Code_UNAVAILABLE) && reason != nil:
-		return "", reason
-	}
-	return cluster, err
-}
-
-// whileUnavailable repeats a call until it gets an answer or ctx ends.
-func whileUnavailable(ctx context.Context, call func() error) error {
-	var last error
-	for range route.Soon.Attempts(ctx) {
-		err := call()
-		if last != nil {
-			err = noNews(err)
-		}
-		if !api.HasCode(err, api.Code_UNAVAILABLE) {
-			return err
-		}
-		if last == nil || pace.InTime(ctx) {
-			last = err // It says more than that time ran out.
-		}
-	}
-	return last
-}
-
-// noNews takes a node's lack of room for no answer. That is all it is to a caller whose earlier call may have taken effect.
-func noNews(err error) error {
-	if api.HasCode(err, api.Code_OVERLOADED) {
-		return api.Errorf(api.Code_UNAVAILABLE, "%v", err)
-	}
-	return err
-}
-
-// administer makes a call that is safe to repeat, on whichever node answers.
-func (db *DB) administer(ctx context.Context, call func(api.AdminClient) error) error {
-	round := db.router.Round()
-	retrying, stop := db.router.WhileOpen(ctx)
-	defer stop()
-	return whileUnavailable(retrying, func() error {
-		conn, err := round.NextWatched(ctx)
-		if err != nil {
-			return err
-		}
-		return call(api.NewAdminClient(conn))
-	})
-}
-
-// command is administer for a call that needs ranges. A node that answers may be cut off from those, so each has only
-// so long, which doubles from try to try.
-func (db *DB) command(ctx context.Context, call func(context.Context, api.AdminClient) error) error {
-	return db.longCommand(ctx, 0, call)
-}
-
-// longCommand is command for a call whose work may take some time more.
-func (db *DB) longCommand(ctx context.Context, work time.Duration, call func(context.Context, api.AdminClient) error) error {
-	patience := 5*time.Second + work
-	return db.administer(ctx, func(admin api.AdminClient) error {
-		limited, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		err := call(limited, admin)
-		if !pace.InTime(limited) {
-			patience *= 2
-		}
-		return err
-	})
+	return control.Init(ctx, endpoints, o.rpc, o.assumeNew)
 }
 
 // Status asks every node and every range. An unhealthy cluster is not an error.
 func (db *DB) Status(ctx context.Context) (Status, error) {
 	var s *api.StatusResponse
-	err := db.administer(ctx, func(admin api.AdminClient) (err error) {
+	err := db.control.Administer(ctx, func(admin api.AdminClient) (err error) {
 		s, err = admin.Status(ctx, &api.StatusRequest{})
 		return err
 	})
@@ -167,4 +59,156 @@ func (db *DB) Status(ctx context.Context) (Status, error) {
 		Problems: append([]string{}, s.Problems...), Notes: append([]string{}, s.Notes...), Ranges: int(s.Ranges),
 		UnavailableRanges: int(s.UnavailableRanges), UnderReplicatedRanges: int(s.UnderReplicatedRanges),
 	}, nil
+}
+
+// Node is one member of a cluster.
+type Node struct {
+	ID      int    `json:"id"`
+	Address string `json:"address"`
+	// Live says that the node answered just now. If not, its counts are the last that it reported.
+	Live bool `json:"live"`
+	// Replicas and Leases include the cluster's own ranges.
+	Replicas int    `json:"replicas"`
+	Leases   int    `json:"leases"`
+	Zone     string `json:"zone"`
+	// Life is how often the node has started again from an empty disk.
+	Life int `json:"life"`
+	// A node that is Decommissioning is Draining too.
+	Draining        bool `json:"draining"`
+	Decommissioning bool `json:"decommissioning"`
+	// Bytes is what its replicas take on disk. It and RequestsPerS are estimates.
+	Bytes          uint64 `json:"bytes"`
+	RequestsPerS   int    `json:"requests_per_s"`
+	DiskUsedBytes  uint64 `json:"disk_used_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// DiskFull says that it refuses writes, and ClockBad that its clock is too far from the others' to serve.
+	DiskFull bool `json:"disk_full"`
+	ClockBad bool `json:"clock_bad"`
+	// Slow says that it is much slower than the others, or lately was, or keeps failing, so that it gives its leases away.
+	// SlowCause is then "cpu", "writes", "reads", "link", "relapses", "stalls" or "silences", or "warming" just after its start, unless its disk has a fault.
+	Slow      bool   `json:"slow"`
+	SlowCause string `json:"slow_cause"`
+	// DiskSlow says that it is slow because of its disk.
+	DiskSlow bool `json:"disk_slow"`
+	// CPUSeconds is the CPU time of the node's process since it started, or zero unless it is live.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// Version is that of its program. It is empty if the node is not live, or too old to say.
+	Version string `json:"version"`
+}
+
+// Nodes lists the cluster's members in order of ID, asking each one.
+func (db *DB) Nodes(ctx context.Context) (nodes []Node, err error) {
+	err = db.control.Administer(ctx, func(admin api.AdminClient) error {
+		resp, err := admin.ListNodes(ctx, &api.ListNodesRequest{})
+		nodes = publicNodes(resp.GetNodes())
+		return err
+	})
+	return nodes, err
+}
+
+func publicNodes(list []*api.Node) (nodes []Node) {
+	for _, n := range list {
+		nodes = append(nodes, Node{
+			ID: int(n.Id), Address: n.Address, Live: n.Live, Replicas: int(n.Replicas), Leases: int(n.Leases),
+			Zone: n.Zone, Life: int(n.Life), Draining: n.Draining, Decommissioning: n.Decommissioning,
+			Bytes: n.Bytes, RequestsPerS: int(n.RequestsPerS),
+			DiskUsedBytes: n.DiskUsedBytes, DiskTotalBytes: n.DiskTotalBytes, CPUSeconds: n.CpuSeconds,
+			DiskFull: n.DiskFull, DiskSlow: n.DiskSlow, ClockBad: n.ClockBad,
+			Slow: n.Slow || n.DiskSlow, SlowCause: n.SlowCause, Version: n.Version,
+		})
+	}
+	return nodes
+}
+
+// Drain returns once a node holds no lease. It keeps its replicas, and takes no leases or new replicas
+// until [DB.Undrain], even after a restart. Drain is refused, naming the ranges, if a lease has nowhere
+// to go. If ctx ends first the error is [ErrOutcomeUnknown], and the node goes on draining.
+func (db *DB) Drain(ctx context.Context, node int) error {
+	return db.control.OrderNodes(ctx, []int{node}, api.OrderNodeRequest_DRAIN, nil)
+}
+
+// Undrain ends a drain, or a decommission that has not finished.
+func (db *DB) Undrain(ctx context.Context, node int) error {
+	return db.control.OrderNodes(ctx, []int{node}, api.OrderNodeRequest_UNDRAIN, nil)
+}
+
+// Decommission moves every replica off a node, live or dead, and then removes it from the cluster for
+// good. Its process exits. The call is refused, naming the ranges, if a replica has nowhere to go. If
+// ctx ends first the error is [ErrOutcomeUnknown]: the replicas go on moving, and another call finishes.
+//
+// progress, unless nil, is told now and then what is still to do.
+func (db *DB) Decommission(ctx context.Context, node int, progress func(remaining string)) error {
+	return db.DecommissionAll(ctx, []int{node}, func(_ int, remaining string) {
+		if progress != nil {
+			progress(remaining)
+		}
+	})
+}
+
+// DecommissionAll is [DB.Decommission] for several nodes at once, so that no replica moves from one of them to
+// another. If it is refused, none of them has the order.
+func (db *DB) DecommissionAll(ctx context.Context, nodes []int, progress func(node int, remaining string)) error {
+	return db.control.OrderNodes(ctx, nodes, api.OrderNodeRequest_DECOMMISSION, progress)
+}
+
+// Abandon lets the ranges go on that wait for an absent node after a restart, as [DB.Status] names it.
+// The caller thereby says that no other node has been started from an old copy of its disk: if one has,
+// the writes that only the absent node still holds are lost. Should that node return, it sets its data
+// aside and fills up afresh. The call is refused if the node is running, if no range waits for it, or if
+// a range has no majority without it.
+func (db *DB) Abandon(ctx context.Context, node int) error {
+	if err := control.CheckNode(node); err != nil {
+		return err
+	}
+	return db.control.Administer(ctx, func(admin api.AdminClient) error {
+		_, err := admin.AbandonNode(ctx, &api.AbandonNodeRequest{Node: uint32(node)})
+		return err
+	})
+}
+
+// FinishUpgrade turns on the protocol version that the nodes have been upgraded to, and returns it. The cluster would do that by itself
+// a day after the last node's upgrade. From then on no earlier release can be put back. It is refused while a node, running or not, has
+// an earlier release. A cluster that has the version already is left as it is.
+func (db *DB) FinishUpgrade(ctx context.Context) (version int, err error) {
+	err = db.control.Command(ctx, func(ctx context.Context, admin api.AdminClient) error {
+		resp, err := admin.FinishUpgrade(ctx, &api.FinishUpgradeRequest{})
+		version = int(resp.GetVersion())
+		return err
+	})
+	return version, err
+}
+
+// Recovery says what [DB.Recover] keeps, and what it gives up. It lists no range if none needs a recovery.
+type Recovery = api.Recovery
+
+// OddRows says what a recovery does with the rows of a survivor that a comparison has found to differ from a majority's.
+type OddRows = api.RecoverRequest_OddRows
+
+// The choices for odd rows. Dropped ones come from another survivor, or else must be restored.
+const (
+	RefuseOddRows = api.RecoverRequest_REFUSE
+	DropOddRows   = api.RecoverRequest_DROP
+	KeepOddRows   = api.RecoverRequest_KEEP
+)
+
+// RecoverOptions are for [DB.Recover].
+type RecoverOptions struct {
+	// KeepPartial gives the lost nodes up, and keeps every write that has survived, though transactions may show in part.
+	// Without it nothing is changed.
+	KeepPartial bool
+	// AllowRepeats goes on though repeats under callers' own IDs could apply twice.
+	AllowRepeats bool
+	OddRows      OddRows
+}
+
+// Recover brings back the ranges that cannot serve without some nodes whose data is gone for good, while all others go on serving.
+// A write that only those nodes had is lost, even if it was acknowledged. All other nodes must be running, and be most of the members.
+//
+// It takes 20 s or more. After [ErrOutcomeUnknown], call it again. A call after its end changes nothing, and gives the same report.
+func (db *DB) Recover(ctx context.Context, lost []int, o RecoverOptions) (recovery *Recovery, _ error) {
+	req := &api.RecoverRequest{AllowRepeats: o.AllowRepeats, OddRows: o.OddRows}
+	for _, node := range lost {
+		req.Lost = append(req.Lost, uint32(min(max(node, 0), math.MaxInt32)))
+	}
+	return db.control.Recover(ctx, req, o.KeepPartial)
 }

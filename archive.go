@@ -1,17 +1,14 @@
 package waybill
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"io"
 	"strings"
-	"sync"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/backups/offline"
 	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
@@ -20,14 +17,7 @@ import (
 //
 // In its methods a time may be Latest, and a nil span means all keys that any of the chains has.
 type Archive struct {
-	// pathOf gives the path of a file in the bucket or directory.
-	pathOf  func(name string) string
-	store   blob.Store
-	catalog chain.Catalog
-	// open reaches the URLs that exports go to.
-	open blob.Opener
-	// incomplete says why a chain was cut short whose files may all be sound.
-	incomplete error
+	reader *offline.Reader
 }
 
 // OpenArchive reads the manifests under an s3:// URL, or in the directory that a file:// URL names. It fails
@@ -47,37 +37,17 @@ func OpenArchiveWithCerts(ctx context.Context, url, certsDir string) (*Archive, 
 }
 
 func openArchive(ctx context.Context, url string, open blob.Opener) (*Archive, error) {
-	a, err := locateArchive(ctx, url, open)
+	reader, err := offline.Open(ctx, url, open)
 	if err != nil {
 		return nil, err
 	}
-	if a.catalog, err = archive.Load(ctx, a.store); err == nil && len(a.catalog) == 0 {
-		err = archive.Exists(ctx, a.store)
-	}
-	if err != nil {
-		return nil, err
-	}
-	a.open, a.incomplete = open, a.catalog.EndAtPromotion(blob.SaysNeverStandby(url))
-	return a, nil
-}
-
-func locateArchive(ctx context.Context, url string, open blob.Opener) (*Archive, error) {
-	if blob.IsDirectory(url) {
-		store, err := archive.OpenDirectory(url, archive.KeyFile)
-		return &Archive{pathOf: func(name string) string { return name }, store: store}, err
-	}
-	location, err := blob.ParseURL(url)
-	if err != nil {
-		return nil, err
-	}
-	store, err := archive.Opener(open, archive.KeyFile)(ctx, url)
-	return &Archive{pathOf: location.Key, store: store}, err
+	return &Archive{reader}, nil
 }
 
 // Links returns the links, oldest first. Those at or after a damaged manifest are left out.
 func (a *Archive) Links() (links []Link) {
-	for _, link := range a.catalog.Links() {
-		links = append(links, newLink(link.Public(a.pathOf)))
+	for _, link := range a.reader.Catalog.Links() {
+		links = append(links, newLink(link.Public(a.reader.PathOf)))
 	}
 	return links
 }
@@ -85,14 +55,14 @@ func (a *Archive) Links() (links []Link) {
 // Damage returns what is wrong with the manifests, and what others have found wrong with the objects, or nil.
 // Only Verify reads the objects.
 func (a *Archive) Damage() (damage error) {
-	for _, c := range a.catalog {
+	for _, c := range a.reader.Catalog {
 		damage = errors.Join(damage, c.KnownDamage())
 	}
 	return damage
 }
 
 // CutShort returns the damage that may hide the latest link, or nil. If there is any, none of Links passes for the latest.
-func (a *Archive) CutShort() error { return a.catalog.CutShort() }
+func (a *Archive) CutShort() error { return a.reader.Catalog.CutShort() }
 
 // Window is a period that includes both of its ends.
 type Window struct{ Start, End Timestamp }
@@ -104,7 +74,7 @@ func (a *Archive) Windows(s *Span) ([]Window, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newWindows(a.catalog.Restorable(want)), nil
+	return newWindows(a.reader.Catalog.Restorable(want)), nil
 }
 
 func newWindows(messages []*api.Window) (windows []Window) {
@@ -148,36 +118,60 @@ func (a *Archive) VerifyWatching(ctx context.Context, watch func(read uint64)) (
 
 // VerifyWith is Verify with options.
 func (a *Archive) VerifyWith(ctx context.Context, o VerifyOptions) (Verified, error) {
-	var expected [][]byte
-	for _, head := range o.Expect {
-		parsed, err := chain.ParseHead(head)
-		if err != nil {
-			return Verified{}, err
+	r, err := a.reader.Verify(ctx, o.Expect, o.Watch)
+	return Verified{r.Links, r.Versions, r.Bytes, Timestamp(r.End), r.Head, strings.Join(r.Unproven, " ")}, err
+}
+
+// Events returns the events after a time that the backup holds, oldest first. If a manifest is lost or spoilt, it returns
+// those that can be read, and [ErrDamaged].
+func (a *Archive) Events(since Timestamp) (events []ClusterEvent, _ error) {
+	all, missing := a.reader.Catalog.Events()
+	for _, e := range all {
+		if Timestamp(e.Timestamp) > since {
+			events = append(events, ClusterEvent{Timestamp(e.Timestamp), e.Kind, e.Author, e.Message, int(e.Node)})
 		}
-		expected = append(expected, parsed)
 	}
-	store := a.store
-	if o.Watch != nil {
-		store = &watchedStore{Store: store, watch: o.Watch}
-	}
-	r, err := archive.Verify(ctx, store, expected...)
-	return Verified{r.Links, r.Versions, r.Bytes, Timestamp(r.End), r.Head, strings.Join(r.Unproven, " ")}, cmp.Or(err, a.incomplete)
+	return events, missing
 }
 
-type watchedStore struct {
-	blob.Store
-	mu    sync.Mutex
-	read  uint64
-	watch func(uint64)
+// ImportState is what a backup knows of an import's outcome.
+type ImportState string
+
+// The states of an import.
+const (
+	ImportCommitted ImportState = "committed"
+	ImportAborted   ImportState = "aborted"
+	// ImportUndecided means that it had no outcome when the newest link was made.
+	ImportUndecided ImportState = "undecided"
+	// ImportNotCommitted is either of the last two. Links of the first release do not say which.
+	ImportNotCommitted ImportState = "not_committed"
+	// ImportPartial means that it committed, and that some ranges then lost their part of it, as in a recovery.
+	ImportPartial ImportState = "partial"
+	// ImportLost means that the cluster lost it. If it had committed, that is listed too, and its rows appear only in the chain that has that,
+	// or only until a recovery undid them.
+	ImportLost ImportState = "lost"
+)
+
+// ArchivedImport is an import, or a restore, that had begun to stage rows by the time of a backup.
+type ArchivedImport struct {
+	Job   JobID
+	State ImportState
+	// Timestamp is when it committed or was aborted.
+	Timestamp Timestamp
+	// Rows is how many rows it wrote or, unless it committed, had staged. It is nil if they were not counted, as
+	// when the import was aborted before its input ended.
+	Rows    *uint64
+	Restore bool
 }
 
-func (s *watchedStore) CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error {
-	if err := s.Store.CopyRange(ctx, name, off, n, to); err != nil {
-		return err
+// Imports returns the imports that the backup knows, in order of their decisions, and then the others. One is listed
+// more than once if the cluster lost its commit or its abort. If a manifest is lost or spoilt, it returns those that the
+// others show, whose states may be out of date, and [ErrDamaged].
+func (a *Archive) Imports() ([]ArchivedImport, error) {
+	known, missing := a.reader.Imports()
+	var imports []ArchivedImport
+	for _, imp := range known {
+		imports = append(imports, ArchivedImport{JobID(imp.Job), ImportState(imp.State), Timestamp(imp.Timestamp), imp.Rows, imp.Restore})
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.read += uint64(n)
-	s.watch(s.read)
-	return nil
+	return imports, missing
 }

@@ -1,21 +1,17 @@
 package waybill
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/client/route"
+	"github.com/tallowmere/waybill/internal/client/control"
 )
 
 // JobID names an import, a backup or a restore. In JSON it is a string of decimal digits.
@@ -103,7 +99,7 @@ func newJob(j *api.Job) Job {
 
 // Job returns one job, or [ErrNotFound].
 func (db *DB) Job(ctx context.Context, id JobID) (Job, error) {
-	j, err := db.getJob(ctx, id, false)
+	j, err := db.control.GetJob(ctx, uint64(id), false)
 	if err != nil {
 		return Job{}, err
 	}
@@ -113,7 +109,7 @@ func (db *DB) Job(ctx context.Context, id JobID) (Job, error) {
 // Jobs returns every job, oldest first.
 func (db *DB) Jobs(ctx context.Context) ([]Job, error) {
 	var jobs []Job
-	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+	err := db.control.CallAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		jobs = nil
 		stream, err := api.NewJobsClient(conn).ListJobs(ctx, &api.ListJobsRequest{})
 		for err == nil {
@@ -134,7 +130,7 @@ func (db *DB) Jobs(ctx context.Context) ([]Job, error) {
 // nil, watch is shown the job about twice a second meanwhile. If ctx ends first the job goes on, and
 // the error is [ErrOutcomeUnknown].
 func (db *DB) WaitJob(ctx context.Context, id JobID, watch func(Job)) (Job, error) {
-	j, err := db.awaitJob(ctx, id, watch, stopped)
+	j, err := db.awaitJob(ctx, id, watch, control.Stopped)
 	if err != nil {
 		return Job{}, err
 	}
@@ -145,158 +141,24 @@ func (db *DB) WaitJob(ctx context.Context, id JobID, watch func(Job)) (Job, erro
 // changes nothing and fails with [ErrRefused]. If the undoing is stuck, it fails with [ErrOutcomeUnknown] and
 // the reason, and the cluster goes on trying.
 func (db *DB) CancelJob(ctx context.Context, id JobID) (Job, error) {
-	answered := func(j *api.Job) bool { return finished(j) || j.TookEffect && !j.Parked || stuckUndoing(j) }
-	j, err := db.decideJob(ctx, id, answered, func(ctx context.Context, conn grpc.ClientConnInterface) (*api.Job, error) {
-		return api.NewJobsClient(conn).CancelJob(ctx, &api.CancelJobRequest{Id: uint64(id)})
-	})
-	if err != nil {
+	j, err := db.control.CancelJob(ctx, uint64(id))
+	if j == nil {
 		return Job{}, err
 	}
-	if j.State == api.Job_SUCCEEDED {
-		return newJob(j), api.Errorf(api.Code_REFUSED, "%s %d has already succeeded, and stays in effect", j.Kind, id)
-	}
-	if j.Error.GetCode() == api.Code_OUTCOME_UNKNOWN {
-		return newJob(j), j.Error
-	}
-	if j.TookEffect {
-		return newJob(j), api.Errorf(api.Code_REFUSED, "%s %d has already taken effect, and goes on", j.Kind, id)
-	}
-	if !finished(j) {
-		return newJob(j), api.Errorf(api.Code_OUTCOME_UNKNOWN, "the cancel is recorded, but the work is not undone yet. %s", j.StallNote())
-	}
-	return newJob(j), nil
+	return newJob(j), err
 }
 
-// inThisRun returns a context whose orders can begin a new job only until all nodes have been down at once.
-func (db *DB) inThisRun(ctx context.Context, id uint64) (context.Context, error) {
-	var header metadata.MD
-	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: id}, grpc.Header(&header))
-		return err
-	})
-	if !api.HasCode(err, api.Code_NOT_FOUND) {
-		return ctx, err
-	}
-	for _, run := range header.Get(api.RunHeader) { // A node of protocol 6 names none.
-		ctx = metadata.AppendToOutgoingContext(ctx, api.RunHeader, run)
-	}
-	return ctx, nil
-}
-
-func finished(j *api.Job) bool { return j.State.Finished() }
-
-// stuckUndoing allows for an outage that ends by itself, such as a node's restart.
-func stuckUndoing(j *api.Job) bool {
-	const patience = 45 * time.Second
-	return j.Progress.GetPhase() == api.PhaseUndoing && time.Duration(j.Progress.GetStalledFor()) >= patience
-}
-
-// decideJob sends a decision, and returns the job once enough says so.
-func (db *DB) decideJob(ctx context.Context, id JobID, enough func(*api.Job) bool, send func(context.Context, grpc.ClientConnInterface) (*api.Job, error)) (*api.Job, error) {
-	err := db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
-		_, err := send(ctx, conn)
-		return err
-	})
-	if err != nil {
-		return nil, unknownIfUnanswered(id, err)
-	}
-	return db.awaitJob(ctx, id, nil, enough)
-}
-
-func (db *DB) getJob(ctx context.Context, id JobID, wait bool) (j *api.Job, err error) {
-	err = db.callAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		j, err = api.NewJobsClient(conn).GetJob(ctx, &api.GetJobRequest{Id: uint64(id), Wait: wait})
-		if wait {
-			return noNews(err)
-		}
-		return err
-	})
-	return j, err
-}
-
-func stopped(j *api.Job) bool { return j.State != api.Job_RUNNING }
-
-// awaitJob returns a job once enough says so.
 func (db *DB) awaitJob(ctx context.Context, id JobID, watch func(Job), enough func(*api.Job) bool) (*api.Job, error) {
-	const newsLasts = 2 * time.Second // A node answers twice a second.
-	for heard := (time.Time{}); ; {
-		j, err := db.getJob(ctx, id, true)
-		switch {
-		case heard.IsZero() && (api.HasCode(err, api.Code_NOT_FOUND) || api.HasCode(err, api.Code_PERMISSION_DENIED)):
-			return nil, err
-		case err != nil && !pace.InTime(ctx) && time.Since(heard) < newsLasts:
-			return nil, mayBeRunning(id, fmt.Errorf("%w while the job was unfinished", cmp.Or(ctx.Err(), context.DeadlineExceeded)))
-		case err != nil:
-			return nil, mayBeRunning(id, err)
-		}
-		if heard = time.Now(); enough(j) {
-			return j, nil
-		}
-		if j.Parked {
-			return nil, api.Errorf(api.Code_OUTCOME_UNKNOWN, "%s", j.ParkedNote())
-		}
-		if watch != nil {
-			watch(newJob(j))
-		}
-	}
+	return db.control.AwaitJob(ctx, uint64(id), watcher(watch), enough)
 }
 
-// jobResult waits until a job is held or finished, and returns its result or its failure.
 func (db *DB) jobResult(ctx context.Context, id JobID, watch func(Job), into proto.Message) error {
-	j, err := db.awaitJob(ctx, id, watch, stopped)
-	if err != nil {
-		return err
+	return db.control.JobResult(ctx, uint64(id), watcher(watch), into)
+}
+
+func watcher(watch func(Job)) func(*api.Job) {
+	if watch == nil {
+		return nil
 	}
-	return resultOf(j, into)
-}
-
-func resultOf(j *api.Job, into proto.Message) error {
-	if j.Error != nil {
-		return j.Error
-	}
-	return proto.Unmarshal(j.Result, into)
-}
-
-// unknownIfUnanswered keeps a lack of news about a job from passing for its failure.
-func unknownIfUnanswered(id JobID, err error) error {
-	if !api.HasCode(err, api.Code_UNAVAILABLE) {
-		return err
-	}
-	return mayBeRunning(id, err)
-}
-
-func mayBeRunning(id JobID, err error) error {
-	return api.Errorf(api.Code_OUTCOME_UNKNOWN, "job %d may still be running; follow it with `waybill job wait %[1]d` (the wait ended with: %v)", id, err)
-}
-
-// callAnyNode makes a short call that is safe to repeat, at one node after another until one answers
-// or ctx ends. It fails with UNAVAILABLE in that case, whether or not the call took effect.
-func (db *DB) callAnyNode(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
-	round := db.router.Round()
-	return db.callNodes(ctx, func(ctx context.Context, _ int) (grpc.ClientConnInterface, error) { return round.NextWatched(ctx) }, call)
-}
-
-// callNodes is callAnyNode with a choice of the node for each try.
-func (db *DB) callNodes(ctx context.Context, node func(context.Context, int) (grpc.ClientConnInterface, error), call func(context.Context, grpc.ClientConnInterface) error) error {
-	const firstPatience, longestPatience = 3 * time.Second, 30 * time.Second
-	for try := 0; ; try++ {
-		limited, cancel := context.WithTimeout(ctx, min(firstPatience+time.Duration(try)*time.Second, longestPatience))
-		conn, err := node(limited, try)
-		if err == nil {
-			err = call(limited, conn)
-		}
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if try > 0 {
-			err = noNews(err)
-		}
-		if !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OUTCOME_UNKNOWN) {
-			return api.AsError(err)
-		}
-		if db.router.Closed() || !route.Soon.Wait(ctx, try+1) {
-			return api.Errorf(api.Code_UNAVAILABLE, "the call did not succeed in time: %v", api.AsError(err))
-		}
-	}
+	return func(j *api.Job) { watch(newJob(j)) }
 }

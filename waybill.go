@@ -37,6 +37,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/client/control"
 	"github.com/tallowmere/waybill/internal/client/feed"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -48,6 +49,7 @@ import (
 type DB struct {
 	kv        *kv.DB
 	router    *route.Router
+	control   control.Client
 	followers feed.Pool
 	given     givenTimes
 	// named says that the caller has named the cluster.
@@ -107,7 +109,7 @@ func Open(ctx context.Context, endpoints []string, opts ...Option) (*DB, error) 
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{kv: kv.New(router), router: router, named: o.rpc.Cluster != ""}
+	db := &DB{kv: kv.New(router), router: router, control: control.Client{Router: router}, named: o.rpc.Cluster != ""}
 	db.kv.PageTimeout = o.pageTimeout
 	return db, nil
 }

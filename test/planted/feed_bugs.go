@@ -54,7 +54,7 @@ var feedBugs = []bug{
 	},
 	{
 		"F6", "a chain's cursor drops the proof that its feed began with",
-		[]edit{{"archive_changes.go", "proof.Add(f.proof...)", ""}},
+		[]edit{{"internal/backups/offline/feed.go", "proof.Add(f.proof...)", ""}},
 		"./internal/jobs/restore", "TestCatchUpFromAChainKeepsTheProofOfALostCursor",
 	},
 }
