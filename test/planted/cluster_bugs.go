@@ -53,12 +53,12 @@ var clusterBugs = []bug{
 	},
 	{
 		"U5", "init takes a name that leads only to its node for a cluster of one",
-		[]edit{{"internal/node/server/found.go", "listed == 0 && ", "listed < 0 && "}},
+		[]edit{{"internal/node/preflight/found.go", "listed == 0 && ", "listed < 0 && "}},
 		"./internal/node/server", "TestOneNameForAllNodesWorksAsTheirList",
 	},
 	{
 		"U5", "init does not wait for a silent node",
-		[]edit{{"internal/node/server/found.go", "len(silent) > 0 && !call.assumeNew", "false"}},
+		[]edit{{"internal/node/preflight/found.go", "len(silent) > 0 && !assumeNew", "false"}},
 		"./internal/node/server", "TestInitWaitsForTheOneDiskThatIsLeft",
 	},
 	{

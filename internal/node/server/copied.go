@@ -10,11 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
-	"github.com/tallowmere/waybill/internal/cluster/enrol"
-	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/preflight"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
@@ -25,34 +23,6 @@ const (
 	// contestTime lets the peers refuse one of two twins, if they can.
 	contestTime = 5 * time.Second
 )
-
-// checkNoTwin refuses a store that has come to a new address while it still runs at its last. It would take that node's
-// place in everyone's table of members, and in a cluster of one nothing else could tell.
-func (n *Node) checkNoTwin(identity *wire.Identity) error {
-	saved, _ := member.Load(n.cfg.FS, n.dir.Store().Members) // Its damage is for the start to find.
-	i := slices.IndexFunc(saved.GetMembers(), func(m *wire.Member) bool { return m.Store == identity.Store })
-	if i < 0 {
-		return nil
-	}
-	if last := saved.Members[i].Address; last != n.cfg.Advertise {
-		return n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(n.ctx, []string{last})[0], identity, n.standing.Load().nonce)
-	}
-	return nil
-}
-
-func (cfg *Config) checkNotTwin(s enrol.Sighting, identity *wire.Identity, ownNonce uint64) error {
-	// With another spelling of its own address, a running store would find itself.
-	if s.GetCluster() == identity.Cluster && s.GetStore() == identity.Store && s.GetNonce() != ownNonce {
-		return api.Errorf(api.Code_REFUSED, "the store in %s is a copy of node %d's, which is running at %s: use an empty store directory, "+
-			"which fills up from the other nodes", cfg.Dir, wire.NodeOf(identity.Store), s.Address)
-	}
-	return nil
-}
-
-func (cfg *Config) displaced(identity *wire.Identity, evidence string) error {
-	return api.Errorf(api.Code_REFUSED, "the store in %s is an outdated copy of node %d's (%s): use an empty store directory, "+
-		"which fills up from the other nodes", cfg.Dir, wire.NodeOf(identity.Store), evidence)
-}
 
 // heedSuccessor ends a store that has gone on elsewhere, before it has met any peer. One that knew no better, such as
 // another old copy or a node that was off since the move, would accept it, and then take the sound store for the old one.
@@ -68,15 +38,15 @@ func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
 		known = append(known, m.Address)
 	}
 	var asking sync.WaitGroup
-	if len(n.cfg.others(known)) > 0 && n.cfg.Advertise != n.cfg.Listener.Addr().String() { // A lone store asks in its inquiry.
+	if len(n.cfg.list().Others(known)) > 0 && n.cfg.Advertise != n.cfg.Listener.Addr().String() { // A lone store asks in its inquiry.
 		asking.Go(func() {
-			twin = n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(ctx, []string{n.cfg.Advertise})[0], inc.identity, inc.nonce)
+			twin = preflight.CheckNotTwin(n.cfg.Dir, n.cfg.list().Identify(ctx, []string{n.cfg.Advertise})[0], inc.identity, inc.nonce)
 		})
 	}
 	// All the addresses that an old disk knows may have been left too.
-	for _, address := range n.cfg.others(slices.Concat(sample(n.cfg.others(known)), sample(listed))) {
+	for _, address := range n.cfg.list().Others(slices.Concat(sample(n.cfg.list().Others(known)), sample(listed))) {
 		asking.Go(func() {
-			table, _ := n.cfg.askTable(ctx, inc.identity.Cluster, address) // R4 does not rest on an answer.
+			table, _ := n.cfg.list().AskTable(ctx, inc.identity.Cluster, address) // R4 does not rest on an answer.
 			if inc.members.Disowns(table) {
 				return
 			}
@@ -84,7 +54,7 @@ func (inc *incarnation) heedSuccessor(n *Node) (twin error) {
 			inc.members.SetPolicy(table.GetPolicy()) // It has what was revoked while this node was down (W4).
 			for _, m := range table.GetMembers() {
 				if m.Store == inc.identity.Store && m.Address != n.cfg.Advertise && inc.liveness.Lacks(m.Runs) &&
-					n.cfg.checkNotTwin(enrol.Dial(n.cfg.dial).Identify(n.ctx, []string{m.Address})[0], inc.identity, inc.nonce) != nil {
+					preflight.CheckNotTwin(n.cfg.Dir, n.cfg.list().Identify(n.ctx, []string{m.Address})[0], inc.identity, inc.nonce) != nil {
 					inc.liveness.FoundOld(m.Store)
 					cancel()
 				}
@@ -127,12 +97,12 @@ func (inc *incarnation) yield(ctx context.Context, address string, firstSeen map
 	if address == inc.cfg.Advertise || len(inc.store.Ranges()) > 0 {
 		return nil
 	}
-	s := enrol.Dial(inc.cfg.dial).Identify(ctx, []string{address})[0]
-	if inc.cfg.checkNotTwin(s, inc.identity, inc.nonce) == nil || s.Nonce < inc.nonce {
+	s := inc.cfg.list().Identify(ctx, []string{address})[0]
+	if preflight.CheckNotTwin(inc.cfg.Dir, s, inc.identity, inc.nonce) == nil || s.Nonce < inc.nonce {
 		return nil
 	}
 	if firstSeen[s.Nonce] = cmp.Or(firstSeen[s.Nonce], time.Now()); time.Since(firstSeen[s.Nonce]) < contestTime {
 		return nil
 	}
-	return inc.cfg.displaced(inc.identity, fmt.Sprintf("node %d is still running at %s", wire.NodeOf(s.Store), address))
+	return preflight.Displaced(inc.cfg.Dir, inc.identity, fmt.Sprintf("node %d is still running at %s", wire.NodeOf(s.Store), address))
 }

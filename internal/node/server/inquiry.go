@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/preflight"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
 )
 
@@ -98,7 +99,7 @@ func (q *inquiry) askAll(ctx context.Context, listed rpc.List) error {
 	}
 	var asking errgroup.Group
 	asking.SetLimit(inquireAtOnce)
-	for _, s := range enrol.Dial(q.inc.cfg.dial).Identify(ctx, slices.Compact(slices.Sorted(slices.Values(addresses)))) {
+	for _, s := range q.inc.cfg.list().Identify(ctx, slices.Compact(slices.Sorted(slices.Values(addresses)))) {
 		asking.Go(func() error { return q.heed(ctx, s) })
 	}
 	return asking.Wait()
@@ -106,7 +107,7 @@ func (q *inquiry) askAll(ctx context.Context, listed rpc.List) error {
 
 func (q *inquiry) heed(ctx context.Context, s enrol.Sighting) error {
 	inc := q.inc
-	if err := inc.cfg.checkNotTwin(s, inc.identity, inc.nonce); err != nil {
+	if err := preflight.CheckNotTwin(inc.cfg.Dir, s, inc.identity, inc.nonce); err != nil {
 		return err
 	}
 	answered, checked := s.Err == nil, false
@@ -132,21 +133,11 @@ func (q *inquiry) heed(ctx context.Context, s enrol.Sighting) error {
 func (q *inquiry) learnMembers(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	table, err := q.inc.cfg.askTable(ctx, q.inc.identity.Cluster, address)
+	table, err := q.inc.cfg.list().AskTable(ctx, q.inc.identity.Cluster, address)
 	if err == nil {
 		q.inc.members.Merge(table)
 	}
 	return err
-}
-
-// askTable returns another node's member table, and tells it nothing.
-func (cfg *Config) askTable(ctx context.Context, cluster uint64, address string) (*wire.Gossip, error) {
-	conn, err := cfg.dial(address)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	return wire.NewMembersClient(conn).Exchange(ctx, &wire.Gossip{Cluster: cluster})
 }
 
 func (q *inquiry) unanswered(listed rpc.List) *unanswered {
@@ -166,7 +157,7 @@ func (q *inquiry) unanswered(listed rpc.List) *unanswered {
 			open.listed = append(open.listed, address)
 		}
 	}
-	if name := inc.cfg.sharedName(); name != "" && len(open.listed) == 0 && !q.hasPeer && !q.metOther {
+	if name := inc.cfg.list().SharedName(); name != "" && len(open.listed) == 0 && !q.hasPeer && !q.metOther {
 		open.listed = []string{name}
 	}
 	return open

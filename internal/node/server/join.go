@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/network/rpc"
+	"github.com/tallowmere/waybill/internal/node/preflight"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -67,7 +68,7 @@ func (n *Node) joinOrFound() error {
 			return err
 		case api.HasCode(err, api.Code_ALREADY_EXISTS) && s.identity != nil:
 			// Were it to go on asking, it would end that node's life at its next restart.
-			return errors.Join(n.cfg.displaced(s.identity, err.Error()), n.dir.Displace(s.identity))
+			return errors.Join(preflight.Displaced(n.cfg.Dir, s.identity, err.Error()), n.dir.Displace(s.identity))
 		case api.HasCode(err, api.Code_NOT_FOUND):
 			err = nil
 		case time.Since(complained) > complainEvery:
@@ -105,7 +106,7 @@ func (n *Node) contactList() rpc.List {
 	for _, m := range saved.GetMembers() {
 		addresses = append(addresses, m.Address)
 	}
-	return n.cfg.resolve(n.ctx, addresses, saved.GetMembers())
+	return n.cfg.list().Resolve(n.ctx, addresses, saved.GetMembers())
 }
 
 // adopt makes an empty store under an identity that is now this node's, and starts it.

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/node/preflight"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 )
 
@@ -126,7 +127,7 @@ func (n *Node) beginMuster(identity *wire.Identity, own *share.Share) error {
 
 // awaitSurvivors returns once the store has carried its share out and started, or the node is closed.
 func (n *Node) awaitSurvivors(m *muster) error {
-	addresses := n.cfg.others(slices.Concat(n.contacts(), m.share.Addresses))
+	addresses := n.cfg.list().Others(slices.Concat(n.contacts(), m.share.Addresses))
 	complain := rate.Sometimes{Interval: complainEvery}
 	for saved := m.share.Refuted; !m.conclude(enrol.Dial(n.cfg.dial).CallRoll(n.ctx, addresses, m.roll())); saved = m.share.Refuted {
 		// That node's disk is still there when it stops, as it must for a new plan.
@@ -140,7 +141,7 @@ func (n *Node) awaitSurvivors(m *muster) error {
 		case <-n.ctx.Done():
 			return nil
 		case call := <-n.inits:
-			call.reply <- initReply{err: hasCluster("this node", m.cluster)}
+			call.reply <- initReply{err: preflight.HasCluster("this node", m.cluster)}
 		case <-time.After(joinEvery):
 		}
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/account"
 	"github.com/tallowmere/waybill/internal/node/diskhealth"
+	"github.com/tallowmere/waybill/internal/node/preflight"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
@@ -145,7 +146,7 @@ func (n *Node) startStore(identity *wire.Identity, err error) error {
 	case pending != nil && !pending.Order.Running():
 		err = n.beginMuster(identity, pending)
 	case identity.Displaced:
-		err = n.cfg.displaced(identity, "another has taken over")
+		err = preflight.Displaced(n.cfg.Dir, identity, "another has taken over")
 	case identity.Retired:
 		err = cmp.Or(n.checkSavedPeers(identity), error(errRetired))
 	default:
@@ -193,7 +194,7 @@ func (n *Node) beginIncarnation(identity *wire.Identity) error {
 	}
 	n.update(func(s *standing) { s.incarnation, s.unusable = inc, nil })
 	n.shared.handTo(inc.server, false)
-	n.noteStore()
+	n.checks().NoteStore()
 	inc.log.Info("serving", "address", n.cfg.Advertise, "life", wire.LifeOf(identity.Store))
 	return nil
 }
@@ -237,7 +238,7 @@ func (n *Node) serve(inc *incarnation) error {
 		case <-n.ctx.Done():
 			return nil
 		case req := <-n.inits:
-			req.reply <- initReply{err: hasCluster("this node", inc.identity.Cluster)}
+			req.reply <- initReply{err: preflight.HasCluster("this node", inc.identity.Cluster)}
 		case err := <-inc.faults.stopped:
 			return n.reopen(inc, err)
 		case err := <-inc.twin:

@@ -13,7 +13,7 @@ func (inc *incarnation) recallMembers(n *Node) error {
 		return err
 	}
 	inc.members.Recall(roster)
-	return n.checkMayRun(inc.identity, inc.members.Since(0))
+	return n.checks().CheckMayRun(n.ctx, inc.identity, inc.members.Since(0))
 }
 
 func (inc *incarnation) keepRoster(ctx context.Context) {

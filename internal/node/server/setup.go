@@ -96,7 +96,7 @@ func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinRespo
 		return nil, s.n.standing.Load().whyNotServing()
 	}
 	facts := inc.facts()
-	facts.Unlisted = s.n.unlistedFor(ctx, inc, req.Address)
+	facts.Unlisted = s.n.checks().UnlistedFor(ctx, inc.identity, inc.members.Since(0), req.Address)
 	if err := facts.May(serving.AdmitNodes); err != nil {
 		return nil, err
 	}

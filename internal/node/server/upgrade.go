@@ -42,7 +42,7 @@ func (n *Node) upgrade(identity *wire.Identity) error {
 	if identity.MigratingFrom == 0 && version >= protocol.Oldest {
 		return nil
 	}
-	for _, s := range enrol.Dial(n.cfg.dial).Identify(n.ctx, n.contacts()) {
+	for _, s := range n.cfg.list().Identify(n.ctx, n.contacts()) {
 		if err := n.checkBeside(s, identity.Cluster, version); err != nil {
 			return api.Errorf(api.Code_REFUSED, "%v. Stop every node before starting this release on any, or first bring them all to "+
 				"release %s; the store is unchanged", err, protocol.LastRelease)
@@ -75,7 +75,7 @@ func (n *Node) checkBeside(s enrol.Sighting, cluster uint64, known uint32) error
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, tableTimeout)
 	defer cancel()
-	if table, err := n.cfg.askTable(ctx, cluster, s.Address); err == nil && table.Policy.GetClusterVersion() < protocol.Oldest {
+	if table, err := n.cfg.list().AskTable(ctx, cluster, s.Address); err == nil && table.Policy.GetClusterVersion() < protocol.Oldest {
 		return fmt.Errorf("the node at %s is running, and its cluster has not reached protocol version %d", s.Address, protocol.Oldest)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package server
+package preflight
 
 import (
 	"context"
@@ -6,8 +6,6 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/cluster/enrol"
-	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/node/serving"
 )
 
@@ -17,60 +15,54 @@ import (
 
 // alone reports whether every address of the join list leads to this node, or to another cluster. Those of peers do not,
 // which saves the calls. One that is silent, or a name that others may share, may be a peer's or this node's: if only that decides, it is returned.
-func (n *Node) alone(ctx context.Context, cluster uint64, peers []*wire.Member) (alone bool, silent string) {
-	listed := n.cfg.others(n.cfg.Join)
+func (n Node) alone(ctx context.Context, cluster uint64, peers []*wire.Member) (alone bool, silent string) {
+	listed := n.Others(n.Join)
 	namesPeer := func(m *wire.Member) bool { return slices.Contains(listed, m.Address) }
 	if !slices.ContainsFunc(peers, namesPeer) {
-		listed = n.cfg.resolve(ctx, listed, nil).Addresses
+		listed = n.Resolve(ctx, listed, nil).Addresses
 	}
 	if slices.ContainsFunc(peers, namesPeer) {
 		return false, ""
 	}
-	silent = n.cfg.sharedName()
-	for _, s := range enrol.Dial(n.cfg.dial).Identify(ctx, listed) {
+	silent = n.SharedName()
+	for _, s := range n.Identify(ctx, listed) {
 		switch {
-		case s.Err != nil || s.Cluster != cluster && slices.Contains(n.formerClusters(), s.Cluster): // A lost node's return stops no survivor.
+		case s.Err != nil || s.Cluster != cluster && slices.Contains(n.FormerClusters(), s.Cluster): // A lost node's return stops no survivor.
 			silent = s.Address
-		case s.Nonce != n.standing.Load().nonce && (s.Cluster == 0 || s.Cluster == cluster):
+		case s.Nonce != n.Nonce() && (s.Cluster == 0 || s.Cluster == cluster):
 			return false, ""
 		}
 	}
 	return silent == "", silent
 }
 
-// unlistedFor says why a cluster of one cannot grow by a node. A larger one has shown its lists before, and goes on without the absent.
-func (n *Node) unlistedFor(ctx context.Context, inc *incarnation, address string) error {
-	peers := peersIn(inc.members.Since(0), inc.identity)
-	alone, silent := n.alone(ctx, inc.identity.Cluster, append(peers, &wire.Member{Address: address}))
+// UnlistedFor says why a cluster of one cannot grow by a node. A larger one has shown its lists before, and goes on without the absent.
+func (n Node) UnlistedFor(ctx context.Context, identity *wire.Identity, table *wire.Gossip, address string) error {
+	peers := peersIn(table, identity)
+	alone, silent := n.alone(ctx, identity.Cluster, append(peers, &wire.Member{Address: address}))
 	switch {
 	case alone:
 		return api.Errorf(api.Code_REFUSED, "the node at %s is a cluster of one, since its --join names no other node: restart it with --join %s",
-			n.cfg.Advertise, address)
+			n.Advertise, address)
 	case silent != "" && len(peers) == 0:
 		return api.Errorf(api.Code_REFUSED, "the node at %s may be a cluster of one, since no other node of its --join answers: start the one at %s, "+
-			"or restart it with --join %s", n.cfg.Advertise, silent, address)
+			"or restart it with --join %s", n.Advertise, silent, address)
 	}
 	return nil
 }
 
-// checkMayRun refuses to run a member of a larger cluster as a cluster of one.
-func (n *Node) checkMayRun(identity *wire.Identity, table *wire.Gossip) error {
+// CheckMayRun refuses to run a member of a larger cluster as a cluster of one.
+func (n Node) CheckMayRun(ctx context.Context, identity *wire.Identity, table *wire.Gossip) error {
 	peers := peersIn(table, identity)
 	if len(peers) == 0 {
 		return nil
 	}
 	var facts serving.Facts
-	if alone, _ := n.alone(n.ctx, identity.Cluster, peers); alone {
+	if alone, _ := n.alone(ctx, identity.Cluster, peers); alone {
 		facts.Unlisted = api.Errorf(api.Code_REFUSED, "the store in %s belongs to a cluster of %d nodes, but --join names none of the others: "+
-			"pass a few, as in --join %s", n.cfg.Dir, len(peers)+1, peers[0].Address)
+			"pass a few, as in --join %s", n.Dir, len(peers)+1, peers[0].Address)
 	}
 	return facts.May(serving.RunStore)
-}
-
-// checkSavedPeers is checkMayRun before the store is opened, so that one which is refused is neither migrated nor set aside.
-func (n *Node) checkSavedPeers(identity *wire.Identity) error {
-	saved, _ := member.Load(n.cfg.FS, n.dir.Store().Members) // Its damage is for the start to find.
-	return n.checkMayRun(identity, saved)
 }
 
 // peersIn returns the other nodes of a table that have not been removed, nor given up by an abandonment or a recovery.
