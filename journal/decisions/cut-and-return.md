@@ -12,6 +12,8 @@ A build that noted each step of every lease, each slow call's hops and each long
 | 2720 | A store that returns campaigns in all its ranges. Its poll reached the heir of a handoff between the two others. Refusing it started etcd's Raft, which forgot the succession, and the range waited 1 s | An heir drops what Raft would only refuse |
 | 2721 | A new holder compared its followers' logs with the end of its own at the last tick, which was zero. It handed on to one that lacked 74 entries: 1 s | An heir must have acknowledged an entry of the term. A holder whose heir shows a shorter log campaigns at once |
 | 2722 | A node that had handed off told its callers so, and they left their commits with it. If it was then cut off, it kept them for 0.5 s, or 1 s as their coordinator | It gives them up once it finds the others silent, and so does the client |
+| 2730 | Such a node coordinated a commit with a part in another range of its own, whose lease it kept. Nothing showed the client that it was failing: 2 s, in 2 of 90 seeds | The client leaves it a commit for 150 ms, or for 24 usual answers' time |
+| 2731 | Amid a handoff, a coordinator asked the third replica, which had just been cut off: 0.45 s, in 1 of 90 seeds | A node leaves a follower that its store finds silent |
 | | A candidate that had missed the last holder's claim reported its support's ceiling: 1.7 s | A replica that skips a term has allowed it nothing |
 | | A replica that was cut off, or had just returned, kept calls for 250 ms | The first refuses them at once, and the second after 40 ms |
 | | The old holder fell silent between its order and its vote, and no caller named it | The two parties to a handoff watch each other while a request waits |

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -69,4 +70,41 @@ func TestCommitLeavesANodeThatHasHandedOffAndIsCutOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A coordinator that is cut off waits for a part in another range of its own, whose lease it keeps for 2 s. It has handed off the
+// anchor, so its caller has nothing more to ask it, and sees no sign of its trouble (bug 2730).
+func TestCommitLeavesACutOffCoordinatorThatHasHandedOffItsAnchor(t *testing.T) {
+	onStillStage(t, 3, func(s stage) {
+		s.spread("a", "b")
+		require.NoError(t, s.db.TransferLease(s.within(patience), []byte("b"), 1))
+		require.NoError(t, s.put("b"))
+		mover := s.handles(1)[0] // The answers to its order would show the committing handle that the node is failing.
+		_, err := mover.Put(s.within(patience), []byte("a"), number())
+		require.NoError(t, err)
+		for range 50 { // Until the handle knows the usual time, any ping seems late.
+			_, err = s.db.Get(s.within(patience), []byte("a"))
+			require.NoError(t, err)
+		}
+		var move sync.WaitGroup
+		defer move.Wait()
+		var once sync.Once
+		heal := func() {}
+		defer func() { heal() }()
+		began := time.Now()
+		_, err = s.db.Update(s.within(patience), func(tx *waybill.Tx) error {
+			_, _ = tx.GetForUpdate([]byte("a"))
+			once.Do(func() {
+				heal = s.network.block(s.pathsToPeers(s.node(1)))
+				move.Go(func() {
+					time.Sleep(10 * time.Millisecond) // The commit comes first.
+					_ = mover.TransferLease(s.within(time.Second), []byte("a"), 3)
+				})
+			})
+			return errors.Join(tx.Put([]byte("a"), number()), tx.Put([]byte("b"), number()))
+		})
+		require.NoError(t, err)
+		t.Log(time.Since(began))
+		require.Less(t, time.Since(began), 400*time.Millisecond)
+	})
 }

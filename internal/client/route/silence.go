@@ -113,6 +113,9 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 	if s.ticks%sweepTicks == 0 {
 		s.sweep()
 	}
+	if calls && s.link.router.FoundSilent(s.link.store) {
+		s.leaveFollower()
+	}
 	switch {
 	case s.heard.Swap(false):
 		// Only once all else has landed is what comes first sure to answer the ping.
@@ -134,6 +137,14 @@ func (s *session) tick(passed int) (waiting, dead bool) {
 		s.idle += passed
 	}
 	return calls || s.quiet > 0, s.quiet >= deadTicks && s.sent.count() == 0
+}
+
+// leaveFollower gives back the brief requests that went to the node though it was not taken for their holder. No look
+// covers those, and their range's other replicas can say as much.
+func (s *session) leaveFollower() {
+	s.failSent(reply{err: s.link.errorf("does not answer"), sent: true, outdated: true}, func(w *waiter) bool {
+		return w.brief && w.to.route != nil && !w.to.isHolder()
+	})
 }
 
 // overdue is for how many ticks the answer to a ping has been due.

@@ -48,8 +48,9 @@ type waiter struct {
 	// left is when it was sent. It is looked at from inquireAt on, and suspected once it has been overdue.
 	// outdatedAt is when its lease was first known to have left, or zero.
 	left, inquireAt, outdatedAt time.Duration
-	// handedOff says that its node has told of the lease's move.
-	suspected, handedOff bool
+	// keptUntil is how long it is left to a node that has told of the lease's move, or zero.
+	keptUntil time.Duration
+	suspected bool
 	// claimed is set by the sender or by a caller that leaves, whichever comes first.
 	claimed atomic.Bool
 	// reply is the caller's once it has received from ended.
@@ -119,7 +120,7 @@ func (w *waiter) reset(req *wire.Request, size int, stage admission.Stage) {
 func (w *waiter) renew(weight, size int, stage admission.Stage) {
 	w.weight, w.stage, w.patience, w.to = weight, stage, patienceFor(size, 0), destination{}
 	w.claimed.Store(false)
-	w.hedging, w.suspected, w.handedOff, w.outdatedAt = hedging{}, false, false, 0
+	w.hedging, w.suspected, w.keptUntil, w.outdatedAt = hedging{}, false, 0, 0
 	if w.short.Load() {
 		w.short.Store(false)
 	}
