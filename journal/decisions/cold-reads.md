@@ -118,6 +118,15 @@ A miss is looked up three or four times: in its packet's gets, as a request on t
 
 In one cold run of the whole main job at 15,000 requests a second, jobs had 8% of the samples that start a transfer: backups 4, the survey 2, searches for deleted rows 1, and imports 0.4.
 
+## A sound disk of 1 ms
+
+At machine size, with caches of 6 MiB and a disk of 1 ms, the main job answered about 115,000 requests a second whatever it was offered. Each node then had about 48,000 reads a second, and so 48 waiting.
+That number was taken for a crowded disk, so brief reads started no transfers, and 64 workers each waited a whole millisecond. This was read from the code and one profile.
+
+- A disk is now crowded only if its waits also take 3 ms.
+- The misses of a batch go to one worker. It waits for the last of them, and then tries the others briefly. On simulated time, 8,400 reads took 1,900 waits in place of 8,373.
+- Locking reads that miss [wait there too](credit-on-a-fleet.md#on-the-fleet). Behind a disk that stalls for 0.3 s, a cached row had waited for 243 ms.
+
 ## Jobs get the reads that clients leave
 
 Jobs gave way only once 64 reads were at the disk and more queued. But a disk serves its queue in order. If clients need a share *p* of its cap, each worker of a job keeps *p*/(1−*p*) of their reads waiting, long before that.

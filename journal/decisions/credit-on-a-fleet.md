@@ -36,6 +36,21 @@ The package's model got that node: commits of 4 ms when idle and 18 when busy, o
 | 36 ms | 11.8 s | 36 ms | 35 s | 10 s |
 | 80 ms | 41 s, and a third never sent | 80 ms | Never: it grew tenfold | 30 s |
 
+## On the fleet
+
+[The next runs](../measurements/where-the-time-goes.md#the-third-table) traced each regulator. Their hosts were worse, so they do not show what the change gains alone.
+Sound nodes learned a time of 12 to 19 ms, and kept a credit of 350 to 3,000 with commits of 15 to 50 ms. But there were two more causes of cuts.
+
+- **Locking reads that missed took all the workers,** whenever a disk stalled. Whole batches then waited and counted as late, by a factor of up to 130, and credit fell under one call. They now wait among the cold reads.
+- **Commits took over 200 ms on sound nodes,** in up to a quarter of the periods of half a minute, most likely behind robbed peers. That is still so.
+
+| Periods of 50 ms on nodes with traffic, % | With a sender at a credit of under 60 | With late batches | With commits over 200 ms |
+|---|---|---|---|
+| In seconds when a read of the disk took over 5 ms: at 1.1 M requests/s, before that fix | 59 | 16 | 10 |
+| At 865,000, after it | 27 | 2.5 | 14 |
+| In other seconds, before | 3.7 | 1.3 | 1.5 |
+| After | 4.1 | 0.5 | 2.6 |
+
 ## Options and wrong guesses
 
 | | |
@@ -46,6 +61,8 @@ The package's model got that node: commits of 4 ms when idle and 18 when busy, o
 | Learning the time with no bound | It follows a queue that grows slowly, and credit is never cut |
 | A window for reads, apart from that for commits | Not built. It would spare the reads, but transactions would still have queued. It needs a new field, and old clients would gain nothing |
 
-**The price.** A node that is really short of cores cuts its credit about a second later. One whose load crept up settles at commits of 60 ms in place of 20.
+**The price.** A node that is really short of cores cuts its credit about a second later, and its cuts overshoot and are undone. One whose load crept up settles at commits of 60 ms in place of 20.
+`test/overload`, at three times the capacity, ran once on each of 14 shared machines. Under the old rule 20, 25 and 46% of the prompt transactions were also timely, and under the new 0, 4, 5 and 11%.
+As many were prompt: 50 to 74 for each 100 calls of capacity before, and 57 to 82 after. Neither leaving out the first change nor never undoing a starved node's cut mended that: they gave 3 to 7%.
 
 **What stands in the way.** While commits take over 60 ms and a backlog stands, cuts are still tried every few seconds, and cost a sixth of the throughput. Reads share that loss.

@@ -26,7 +26,7 @@ Clusters of up to four nodes visit as many ranges at once as before.
 
 On cold data half of the nodes ended a full backup after 148 s, and the last after 275. Each holder had 16 calls, whether it held 100 leases or 3,300, and no other node could take one.
 Now a node that has run out takes another's, whenever calls have to queue. It pays for the pages if their holder serves clients, even if it serves none itself.
-With all 48 ranges on one of three nodes, on simulated time, that took a backup from 13.6 s to 4.6. The price is that such a holder reads up to three times as fast, though it packs no more.
+With all 48 ranges on one of three nodes, on simulated time, that took a backup from 13.6 s to 4.6. On [the next fleet](../measurements/where-the-time-goes.md#the-third-table) the last node took 1.25 times the median, from 1.84. The price is that such a holder reads up to three times as fast, though it packs no more.
 
 A node that turns slow during a job now also leaves its remaining tasks to the others. Before, only what it had said at the start counted.
 

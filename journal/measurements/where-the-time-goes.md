@@ -121,24 +121,72 @@ To save time, `backup_rate` and `import_rate` were four times their defaults. **
 
 Reads had a median of 17 ms and transactions of 69. Their p99 was 49 s, and 10 s in the median second. The nodes used 88 cores, for 26,000 row operations a core-second.
 
-- **The seconds were spent in the clients.** On most holders a get took under 4 ms on average. The busiest had cut their credit from about 550 calls to under 100, which is the likely cause. That was not tested.
+- **The seconds were spent in the clients.** On most holders a get took under 4 ms on average. The busiest had cut their credit from about 550 calls to under 100, [which was the cause](../decisions/credit-on-a-fleet.md).
 - **A client with a backlog is short of CPU,** and all were, for 49 to 345 s. One machine, which lost a fifth of its time to its host, fell about a minute behind. The 7.2 M failures are nearly all requests that still waited in clients at the end.
 - A holder made 18,000 reads of its disk a second. Starting them, on the threads that also serve the network, took 17% of its CPU.
 
 ## The third run's question
 
 **With [credit mended](../decisions/credit-on-a-fleet.md), do 30 servers hold the full rate for 20 minutes on data three times their memory, with everything running, through five faults and with no failed request? And does that chain restore exactly?**
-The cut in credit was reproduced only in a model, since one machine has neither these commit times nor these timers. The run therefore records each node's regulator, and ends with the old rule and the new in turns.
+The cut in credit was reproduced only in a model, since one machine has neither these commit times nor these timers. The run therefore records each node's regulator. It was to end with the old rule and the new in turns, for which no time was left.
 It takes the same 30 servers and 16 client machines. The servers were 65 to 85% busy last time, so fewer would not carry the rate.
+
+## The third table
+
+**No. These machines did not carry the full rate, and no run kept the latency limits.** Half the rate held for 15 minutes through five faults with no failed request, and its chain restored exactly.
+The hosts were worse than before. They took 16 to 20% of the servers' time, and over 45% from two or three of them. Some disks stalled for up to a second. On average seven of the 30 nodes had given their leases away.
+The echo's p99 was 169 and 80 ms at the full rate, and 83 at half.
+
+All three runs used one load of 220 M shipments. A node held 12.5 GB at first and 17.6 at the end, with 3.9 GiB of memory, `--cache 640MiB` and `GOMEMLIMIT=2800MiB`. That is under 32 times the cache, so no read was direct.
+The build was the trunk at "Mend the planted bug's replacement", with a trace of the regulator added. The second run moved to "Keep locking reads that miss from taking all workers".
+
+| Run | Requests/s | Lasted, s | Hosts took, % | What happened |
+|---|---|---|---|---|
+| 1 | 1,730,000 | 83 | 20 | 1.17 M a second were answered, and the clients fell 40 s behind. We stopped it |
+| 2 | 1,100,000 | 820 | 16 | It had four faults, and all nodes were restarted zone by zone. By a slip of our script one stayed down for 250 s. [Two full backups failed](../bugs/2780-rolling-restart-failed-a-backup.md), so we stopped it. No request failed until then. Client 0's reads had a median of 38 ms and a p99 of 39 s |
+| 3 | 865,000 | 900 | 17 | The table below. `backup_rate` and `import_rate` were four times their defaults, and the purge was left out: its 60 M rows would have outlasted the machines |
+
+| Phase | Before | Took | Limit | Half, 90%, last | Code | Sending and reading | Disk | Stolen | Idle | What it waited for, and why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Split | 16 | 13 | 1.7 (a) | One node does it | 6 | 12 | 1 | 15 | 67 | Commits |
+| Load, 120 GB | 218 | 261 | 48 (b) | Not extracted | 7 | 14 | 1 | 13 | 65 | As before |
+| Traffic | 553 | 900 | Given | All together | 22 | 26 | 3 | 17 | 31 | See below |
+| Full backup, 117 GB | 282 | 400 | 21 (b); 92 (c) | 306, 349, 383 | 21 | 26 | 3 | 16 | 33 | No long tail now: the last node took 1.25 times the median, where it had taken 1.84. But slow nodes take no tasks, and a task still took 48 s. How much of that was giving way to clients was not measured |
+| Import until held, 160 M rows | 101 | 222 | 5 (b); 25 (c) | Within 2 s of each other, in its long steps | 24 | 27 | 4 | 18 | 28 | Sorting 26 s, and ingesting on 21 nodes, through a capped disk and the loss of a zone |
+| Incrementals, 0.3 to 13 GB | 23 to 30 | 14 to 32 | 0.5 to 2 (b) | 17, 20, 22 in the first | 22 | 27 | 4 | 17 | 30 | 4 to 9 s of visits to the ranges, and then the exports |
+| Its abort | 7.6 | 19 | 0.2 (d) | One node drives it | 21 | 26 | 4 | 22 | 28 | Commits |
+| Import that commits | 132 | 228 | 5 (b); 25 (c) | 119, 121, 121 in ingesting | 22 | 27 | 3 | 18 | 30 | Sorting 36 s, ingesting on 19 nodes, and 70 of steps in the ranges |
+| Restore to the end, 139 GB, on 25 servers | | 139 | 47 (b) | 38, 58, 73 in its last section | 9 | 12 | 2 | 13 | 64 | **Robbed machines still.** In five of six sections the last node's tasks took 2.5 to 4 times the mean, and a section waits for them |
+
+All 1.82 billion rows were right in the source and in the restore. Five servers missed the restore, since our script started them before their ports were free.
+
+| Requests, ms | Median | Slowest 1% | That of the median second; of the best |
+|---|---|---|---|
+| The bare echo | 11 | 83 | |
+| Reads | 15 | 13,100 | 3,100; 90 |
+| Transactions | 65 | 14,700 | 3,400; 295 |
+
+The nodes used 78 cores, for 14,700 row operations a core-second. Six of the 32 clients were short of CPU for over 250 s. Hosts took 15% of the clients' time.
+
+| Fault | The slowest probe, s: in the 10 s before; during it | The reads' worst median, ms |
+|---|---|---|
+| A node paused for 8 s | 0.6; 4.9 | 29 |
+| A node's power cut, for 10 s. Its store lay outside the volume that forgets unsynced writes | 0.7; 7.2 | 16 |
+| 100 ms on a node's link, for 15 s | 0.8; 1.0 | 15 |
+| A disk capped at 500 operations a second, for 15 s | 2.1; 2.0 | 20 |
+| A zone cut off for 15 s | 1.5; **18 probes gave up after 30** | 9,400. The median was back after 70 s |
+
+The pause and the power cut cost far more than in the second table. A probe also waits for credit, so whether ranges were really away for that long is not known.
 
 ## What stands in the way
 
 | | Shown by |
 |---|---|
+| These hosts. The echo alone has a p99 of 80 ms, and a quarter of the servers hold no leases | The echo; the nodes' metrics |
+| [Reads and commits share one credit.](../decisions/credit-on-a-fleet.md#on-the-fleet) A sound node whose commits wait for robbed peers holds back its cached reads too | The regulators' traces |
+| The leases of slow nodes go to the others by count, whatever their speed. Those with 3,000 to 4,000 had 10 to 20% of their cores idle | The samples |
 | Rounds and beats: a commit takes 18 ms on its holder, where the network and the disk need 3.4 | The requests' tables |
 | The hottest keys' locks, which keep the transactions' p99 over 200 ms in the calmest seconds | `by_second` in the reports |
-| On cold data, requests that queue in clients while a third of the servers' time is idle | The last table |
-| Restores and full backups wait for one node, since its work is not moved once dealt | Their last columns |
-| These hosts: the echo alone has a p99 of 30 to 50 ms, so they cannot show whether 10 is met | The echo |
+| A restore's task is not moved or repeated once a node has begun it | The restore's row |
 
-The two clusters took 292 core-hours. `bench/fleet` has the reports: `main-job-30.json`, `main-job-30-second.json` and `cold-30.json`.
+The first two clusters took 292 core-hours, and the third 317. `bench/fleet` has the reports: `main-job-30.json`, `main-job-30-second.json` and those that begin with `cold-30`.
