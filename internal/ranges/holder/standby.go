@@ -30,7 +30,9 @@ var (
 
 // changesKeys reports whether a request writes, or counts on the range's own writes being all that there are (S1).
 func changesKeys(req *wire.Request) bool {
-	return req.Commit != nil || req.Prepare != nil || req.Settle != nil && !req.Settle.SentHere || req.Witness != nil || req.OwnIds != nil ||
+	// Attempts are always this cluster's own, and one may have left a part among an index's entries.
+	ofPrimary := req.Settle != nil && !req.Settle.SentHere && req.Settle.Attempt == nil
+	return req.Commit != nil || req.Prepare != nil || ofPrimary || req.Witness != nil || req.OwnIds != nil ||
 		req.ImportStep != nil && req.ImportStep.Step == wire.ImportStep_BEGIN
 }
 
