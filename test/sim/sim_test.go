@@ -45,6 +45,7 @@ func TestSeeds(t *testing.T) {
 		runHere(t, *oneSeed)
 		return
 	}
+	t.Parallel()
 	var chosen []uint64
 	for stretch := range strings.SplitSeq(*seeds, ",") {
 		var first, last uint64
