@@ -7,6 +7,8 @@ Lookups then missed that row until the keeper replaced the index, for up to 2 s.
 
 **Fix.** Just before it opens an index, the job asks all the rows' ranges. If one has lost history since the index was made, it waits to be replaced.
 
-**Test.** `TestIndexThatWasBeingFilledServesNoLookupOverRecoveredRows`.
+**The rest of it.** The job could still have asked before the loss, and have its OPEN arrive between the surveys and the shares. A test that sends such an OPEN got two rows of three.
+So the job now makes the index known to the entries' ranges before it asks, with a CLOSE that closes nothing, and a plan ends those indexes too. Either the surveys find the index, or the rows' ranges tell of their loss.
+The rows' marks would not have done: the lost nodes may have had the only ones. A late CLOSE makes a range know a dropped index again, so it refuses an OPEN from before its history unless it has had one.
 
-**Left.** The job could still have asked before the loss, and have its next request arrive between the surveys and the shares, over 20 s later. No test has reached that.
+**Tests.** `TestIndexThatWasBeingFilledServesNoLookupOverRecoveredRows`, `TestIndexThatOpensAfterTheSurveysServesNoLookupOverRecoveredRows` and `TestIndexOpensAtNoTimeBeforeTheHistoryThoughALateCloseCameFirst`.

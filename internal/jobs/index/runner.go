@@ -149,7 +149,11 @@ func (f *backfill) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A recovery while the nodes run ends only the indexes that are whole, and the keeper may be slower than this job (N5).
+	// A recovery while the nodes run ends the indexes that its surveys find among the entries (N5). So either it finds this one,
+	// however late the OPEN arrives, or the rows' ranges tell of their loss. A CLOSE at the earliest time closes nothing.
+	if _, err := f.step(ctx, f.index.Entries(), wire.IndexStep_CLOSE, f.index, 1); err != nil {
+		return err
+	}
 	if lost, err := ingest.LostUntil(ctx, f.DB.Router(), f.index.Rows()); err != nil {
 		return err
 	} else if lost >= f.index.Created {

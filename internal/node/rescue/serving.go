@@ -27,7 +27,7 @@ type Running struct {
 	AttemptsEnded hlc.Timestamp `json:",string"`
 	// Pending, unless zero, is the plan of which it has a share to carry out.
 	Pending uint64 `json:",string"`
-	// Indexes are those whose lookups its replicas serve.
+	// Indexes are those whose lookups its replicas serve, or for which an OPEN may be on its way.
 	Indexes []*wire.Index
 
 	activity store.Activity
@@ -53,7 +53,7 @@ func (running *Running) note(r *Replica, state *command.State) {
 	}
 	r.Serves = running.activity.Serving[r.Range().Id] && !r.Frozen && r.Parent == 0
 	for _, x := range state.Indexes {
-		if x.WholeFrom != 0 && x.Ended == 0 {
+		if (x.WholeFrom != 0 || x.Closed != 0) && x.Ended == 0 {
 			running.Indexes = withIndex(running.Indexes, x.Index)
 		}
 	}

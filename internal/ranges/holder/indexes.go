@@ -122,7 +122,7 @@ func (h *importer) indexStep(c *Call, now hlc.Timestamp) verdict {
 			return refuse(api.Errorf(api.Code_SPAN_BUSY, "waiting for job %d", imp.Id))
 		}
 	// A range forgets an end that has left its history, so an OPEN from before then may come after one.
-	case step.Step == wire.IndexStep_OPEN && (x.GetEnded() != 0 || step.Timestamp <= x.GetClosed() || x == nil && step.Timestamp < h.state.Oldest):
+	case step.Step == wire.IndexStep_OPEN && (x.GetEnded() != 0 || step.Timestamp <= x.GetClosed() || x.GetWholeFrom() == 0 && step.Timestamp < h.state.Oldest):
 		return refuse(api.Errorf(api.Code_CONFLICT, "the index %q may have been dropped", step.Index.Name))
 	case step.Step == wire.IndexStep_OPEN && x.GetWholeFrom() <= x.GetClosed():
 		return change(func(x *command.IndexState) { x.WholeFrom = step.Timestamp })
