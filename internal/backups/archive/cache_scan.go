@@ -33,10 +33,16 @@ type Window struct {
 	Rest span.Span
 }
 
+// windowName has the hash of a plan's newest link, since another chain may come to cover the same time under the same URL.
 type windowName struct {
+	link       string
 	asOf       hlc.Timestamp
 	start, end string
 	reverse    bool
+}
+
+func nameWindow(plan *chainpb.Plan, keys span.Span, reverse bool) windowName {
+	return windowName{string(plan.Link), plan.AsOf, string(keys.Start), string(keys.End), reverse}
 }
 
 // heading is the direction of a scan.
@@ -67,11 +73,10 @@ func (h heading) cut(s span.Span, bound []byte) (before, after span.Span) {
 	return low, high
 }
 
-// Window returns the first rows of a plan's one span, or its last. It merges about so many bytes of versions, beside one block of each link.
+// Window returns the first rows of some of a plan's keys, or the last. It merges about so many bytes of versions, beside one block of each link.
 // Links have their versions only in ascending order, so this is also how a scan goes backward.
-func (c *Cache) Window(ctx context.Context, plan *chainpb.Plan, reverse bool, weight uint64) (Window, error) {
-	keys := plan.Spans[0].Span()
-	return c.windows.get(ctx, windowName{plan.AsOf, string(keys.Start), string(keys.End), reverse}, func() (w Window, size int, err error) {
+func (c *Cache) Window(ctx context.Context, plan *chainpb.Plan, keys span.Span, reverse bool, weight uint64) (Window, error) {
+	return c.windows.get(ctx, nameWindow(plan, keys, reverse), func() (w Window, size int, err error) {
 		places := c.largeWindows
 		if weight <= SmallWindow {
 			places = c.smallWindows
@@ -80,7 +85,7 @@ func (c *Cache) Window(ctx context.Context, plan *chainpb.Plan, reverse bool, we
 			return w, 0, err
 		}
 		defer places.Release(1)
-		err = OrOriginals(plan, func(plan *chainpb.Plan) (err error) {
+		err = OrOriginals(chain.Clip(plan, keys), func(plan *chainpb.Plan) (err error) {
 			w, err = c.readWindow(ctx, plan, heading{reverse}, weight)
 			return err
 		})
@@ -92,9 +97,9 @@ func (c *Cache) Window(ctx context.Context, plan *chainpb.Plan, reverse bool, we
 }
 
 // Keep makes what a scan has left of a window the answer for the keys that it has yet to pass.
-func (c *Cache) Keep(asOf hlc.Timestamp, keys span.Span, reverse bool, left Window) {
+func (c *Cache) Keep(plan *chainpb.Plan, keys span.Span, reverse bool, left Window) {
 	// Its rows were counted with their window. They outlast that only while the scan keeps up with the reading of other windows.
-	c.windows.put(windowName{asOf, string(keys.Start), string(keys.End), reverse}, left, len(keys.Start)+len(keys.End))
+	c.windows.put(nameWindow(plan, keys, reverse), left, len(keys.Start)+len(keys.End))
 }
 
 func (c *Cache) readWindow(ctx context.Context, plan *chainpb.Plan, h heading, weight uint64) (w Window, _ error) {

@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
-	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -63,7 +62,7 @@ func (s *Store) scan(ctx context.Context, v *view, req *wire.Request) (*wire.Res
 		} else {
 			rest = span.Span{Start: span.Next(last), End: wanted.End}
 		}
-		s.cache.Keep(plan.AsOf, rest, scan.Reverse, archive.Window{Rows: w.Rows[taken:], Rest: w.Rest})
+		s.cache.Keep(plan, rest, scan.Reverse, archive.Window{Rows: w.Rows[taken:], Rest: w.Rest})
 	}
 	switch {
 	case rest.Empty():
@@ -82,7 +81,7 @@ func (s *Store) firstRows(ctx context.Context, plan *chainpb.Plan, wanted span.S
 		weight = archive.LargeWindow
 	}
 	for w.Rest = wanted; err == nil && len(w.Rows) == 0 && !w.Rest.Empty() && weight <= archive.LargeWindow; weight *= 8 {
-		w, err = s.cache.Window(ctx, chain.Clip(plan, w.Rest), scan.Reverse, weight)
+		w, err = s.cache.Window(ctx, plan, w.Rest, scan.Reverse, weight)
 	}
 	return w, err
 }
