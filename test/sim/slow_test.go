@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/test/known"
 )
 
 // slowestCommit returns the longest that a commit to two of the keys takes meanwhile. It makes 100 a second.
@@ -73,33 +75,70 @@ func TestLeasesLeaveANodeThatKeepsCrashingAndComeBack(t *testing.T) {
 	requireLeasesGoAndComeBack(t, (*world).flap, "Node 5 keeps failing")
 }
 
+func (s stage) holdersOf(keys []string) (nodes []int) {
+	for _, key := range keys {
+		nodes = append(nodes, s.rangeOf(key).Leaseholder)
+	}
+	return nodes
+}
+
+// slowEvenly slows all disks, and all links between zones, at once.
+func (s stage) slowEvenly() (restore func()) {
+	var between []path
+	syncTimes := map[*machine]int64{}
+	for _, m := range s.machines {
+		syncTimes[m] = m.syncTime.Swap(int64(300 * time.Millisecond))
+		for _, other := range s.machines {
+			if m.zone != other.zone {
+				between = append(between, path{m.address, other.address})
+			}
+		}
+	}
+	restoreLinks := s.network.slow(between, 100*time.Millisecond)
+	return func() {
+		restoreLinks()
+		for m, syncTime := range syncTimes {
+			m.syncTime.Store(syncTime)
+		}
+	}
+}
+
 func TestEvenlySlowClusterMovesNoLease(t *testing.T) {
 	onPreparedStage(t, 6, inThreeZones, func(s stage) {
 		keys := numbered(60)
 		s.deal(keys)
 		time.Sleep(time.Minute)
-		holders := func() (nodes []int) {
-			for _, key := range keys {
-				nodes = append(nodes, s.rangeOf(key).Leaseholder)
-			}
-			return nodes
-		}
-		before := holders()
-		// A link that turns a hundred times slower at once is silent for a moment, until permits have grown with it.
-		s.set("quick_failover", "off")
+		before := s.holdersOf(keys)
+		s.set("quick_failover", "off") // The next test has the default.
 		time.Sleep(2 * time.Second)
-		for _, m := range s.machines {
-			m.syncTime.Store(int64(300 * time.Millisecond))
-			for _, other := range s.machines {
-				if m.zone != other.zone {
-					s.network.slow([]path{{m.address, other.address}}, 100*time.Millisecond)
-				}
-			}
-		}
+		s.slowEvenly()
 		time.Sleep(5 * time.Second)
 		s.set("quick_failover", "on")
 		time.Sleep(2 * time.Minute)
-		require.Equal(t, before, holders())
+		require.Equal(t, before, s.holdersOf(keys))
+	})
+}
+
+// Bug 2966. It depends on the moment of a slowdown, so the test goes on until one shows it.
+func TestSuddenEvenSlowdownMovesNoLease(t *testing.T) {
+	if known.Issue(t, "A sudden slowdown of all links can move leases", "the slowdown moved leases") {
+		return
+	}
+	onPreparedStage(t, 6, func(s stage) { inThreeZones(s); s.limits.NoLevelling = true }, func(s stage) {
+		keys := numbered(60)
+		s.deal(keys)
+		for slowdown := range 20 {
+			time.Sleep(20 * time.Second) // Permits shrink again.
+			before := s.holdersOf(keys)
+			var restore func()
+			s.slowestCommit(keys, func() {
+				time.Sleep(time.Second)
+				restore = s.slowEvenly()
+				time.Sleep(3 * time.Second)
+			})
+			restore()
+			require.True(t, slices.Equal(before, s.holdersOf(keys)), "the slowdown moved leases, after %d that did not", slowdown)
+		}
 	})
 }
 
