@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,17 +69,28 @@ func (s stage) loseAfterFill(last func()) {
 	s.createIndex(byPlate) // It gives entries a range of their own.
 	s.placeForLoss(false)
 	s.ship(3, "Oslo", false)
+	// A job whose owner is lost before the checkpoint reads the rows again, and so never comes to ask their range.
+	socket := s.network.open("creator")
+	db, err := waybill.Open(s.within(patience), s.endpoints()[:1], waybill.WithDialer(socket.dial))
+	require.NoError(s.t, err)
+	defer db.Close()
+	for _, m := range s.machines[1:] {
+		s.network.block([]path{{"creator", m.address}})
+	}
 	s.loseAfter(func() {
 		s.write(waybill.NewTxn().Put([]byte("s/0000"), shipment("Riga", 1)))
 		for _, m := range s.machines {
 			m.syncTime.Store(int64(20 * time.Millisecond))
 		}
-		go s.db.CreateIndex(s.within(time.Hour), byDepot, waybill.IndexOptions{}) //nolint:errcheck // Another job takes its place.
+		go db.CreateIndex(s.within(time.Hour), byDepot, waybill.IndexOptions{}) //nolint:errcheck // Another job takes its place.
 		for s.storedEntries(0) < 3 {
 			time.Sleep(time.Millisecond)
 		}
 		last()
 	})
+	jobs, err := s.db.Jobs(s.within(patience))
+	require.NoError(s.t, err)
+	require.True(s.t, slices.ContainsFunc(jobs, func(j waybill.Job) bool { return j.Node == 1 }), "%+v", jobs)
 }
 
 func (h byHand) requireWholeLookupAfter(carryOut *wire.RecoveryStep) {
