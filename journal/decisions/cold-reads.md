@@ -127,6 +127,9 @@ That number was taken for a crowded disk, so brief reads started no transfers, a
 - The misses of a batch go to one worker. It waits for the last of them, and then tries the others briefly. On simulated time, 8,400 reads took 1,900 waits in place of 8,373.
 - Locking reads that miss [wait there too](credit-on-a-fleet.md#on-the-fleet). Behind a disk that stalls for 0.3 s, a cached row had waited for 243 ms.
 
+**The main job has not been run at machine size on that disk since.** So neither its rate, nor its latency, nor its cost beside the warm figure is known. Before these changes, four single runs at 90,000 to 210,000 requests a second all fell behind,
+three of them while the host took 2 to 4 cores. The command was that of machine size, with `--node-cache 6MiB --cold --disk-delay 1ms`. So small a store has small blocks, whose indexes do not fit: at a quarter of that size, a lookup read 0.6 of their pages.
+
 ## Jobs get the reads that clients leave
 
 Jobs gave way only once 64 reads were at the disk and more queued. But a disk serves its queue in order. If clients need a share *p* of its cap, each worker of a job keeps *p*/(1−*p*) of their reads waiting, long before that.
