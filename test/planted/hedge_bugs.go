@@ -126,7 +126,7 @@ var hedgeBugs = []bug{
 	{
 		"A4", "a request is sent again though its node has handed the lease off",
 		[]edit{{"internal/client/route/overdue.go", "if w.brief && moved[w.to.rangeID()] {", "if false {"}},
-		requestTests, "TestNodeThatHandsItsLeaseOffKeepsItsRequests",
+		requestTests, "TestNodeThatHandsItsLeaseOffKeepsItsRequestsForAWhile",
 	},
 	{
 		"A4", "hedges go on though they do not help",

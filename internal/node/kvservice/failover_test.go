@@ -242,19 +242,28 @@ func TestOpenNeedsOneLiveEndpoint(t *testing.T) {
 	})
 }
 
-// A4: the node may be coordinating the commit, and a second copy would get in its way.
-func TestNodeThatHandsItsLeaseOffKeepsItsRequests(t *testing.T) {
-	for _, tells := range []bool{false, true} {
+// A4: the node may be coordinating the commit, and a second copy would get in its way. It may also have been cut off (bug 2730).
+func TestNodeThatHandsItsLeaseOffKeepsItsRequestsForAWhile(t *testing.T) {
+	const ms = time.Millisecond
+	for _, scene := range []struct {
+		name                 string
+		tells                bool
+		answers, least, most time.Duration
+	}{
+		{"it has lost the lease unawares", false, time.Second, 0, 99 * ms},
+		{"it tells of the move, and answers", true, 149 * ms, 149 * ms, 149 * ms},
+		{"it tells of the move, and stays silent", true, time.Second, 150 * ms, 400 * ms},
+	} {
 		simulate(t, func(c *cluster) {
 			r := c.open(1)
 			c.mustGet(r, "a")
 			c.intercept(1, func(_ *wire.Request, serve func() *wire.Response, done func(*wire.Response)) {
 				resp := serve()
-				time.AfterFunc(time.Second, func() { done(resp) })
+				time.AfterFunc(scene.answers, func() { done(resp) })
 			})
 			time.AfterFunc(time.Millisecond, func() {
 				c.place(key("a"), 3)
-				if moved := c.route(key("a")); tells {
+				if moved := c.route(key("a")); scene.tells {
 					c.mu.Lock()
 					defer c.mu.Unlock()
 					c.nodes[1].store.moves = []*wire.Move{{Range: moved.Range.Id, Start: moved.Range.Start, Holder: 3, Term: moved.Term}}
@@ -263,11 +272,8 @@ func TestNodeThatHandsItsLeaseOffKeepsItsRequests(t *testing.T) {
 			began := time.Now()
 			_, err := r.Commit(c.t.Context(), increment("a", 1))
 			require.NoError(c.t, err)
-			if tells {
-				require.Equal(c.t, time.Second, time.Since(began))
-			} else {
-				require.Less(c.t, time.Since(began), 100*time.Millisecond, "it has lost the lease unawares")
-			}
+			require.GreaterOrEqual(c.t, time.Since(began), scene.least, scene.name)
+			require.LessOrEqual(c.t, time.Since(began), scene.most, scene.name)
 			require.Equal(c.t, "1", c.value("a"))
 		})
 	}
