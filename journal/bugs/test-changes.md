@@ -146,3 +146,13 @@ A third model, which wrote none of these changes, read the changed lines of the 
 | `IdleRangesSendNothing`, `UnvouchedReplicaAcknowledgesNothing`, and six that get permits before a cut | They allow only notes of permits, the first only during its read. The other assertions are the same |
 | `QuickStoreElectsBesideAStarvedOneWithoutAStorm` | It lost the mark of a known issue, with the same limits |
 | Planted bugs of X8, R7 and R20, whose text moved | The same edits |
+
+### Three later changes, read by a fourth
+
+This reader wrote none of them. It ran the first and the last five times each, and no planted bug.
+
+| Test | Verdict |
+|---|---|
+| `NodeThatHandsItsLeaseOffKeepsItsRequests`, now with `ForAWhile` | Outdated by [bug 2730](../decisions/cut-and-return.md), and replaced by one as strict. It required that a node keep a commit for a second, which was the bug. It now requires exactly 149 ms of one that answers, and 150 to 400 ms of a silent one. Each scene still requires that the add applies once. The limit that grows with slow answers is not played |
+| The two tests of [bug 2962](2962-index-opened-over-recovered-rows.md) have node 1 own the fill | Sound. No assertion changed, and a new one checks the owner. The second test sends an OPEN by hand, which a job that is lost before its checkpoint never sends. The first is narrower: it no longer meets a lost owner by chance |
+| `ABriefReadLeavesACrowdedDiskAlone` also sets a long recent wait | Sound. A disk is now crowded by both the number and the length of its waits, and the assertions are the same. `ManyQuickWaitsAreNoCrowd` has the other side, and a disk that hangs |
