@@ -102,22 +102,35 @@ func TestNodeThatCannotFlushHoldsUpNoRangeAndRecovers(t *testing.T) {
 	}
 }
 
-func TestNodeWhoseReadsHangIsReported(t *testing.T) {
+func getBesideHungReads(t *testing.T, hedged string) *failingDisk {
 	d := startFailing(t, 3, hang, func(op errorfs.Op) bool {
 		return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".table")
 	})
+	_, err := d.db.SetSetting(d.ctx, "hedged_reads", hedged)
+	require.NoError(t, err)
+	time.Sleep(2 * time.Second) // Nodes and clients learn of it.
 	d.fill(4 << 20)
 	eventually(t, func(t *assert.CollectT) { require.NoError(t, d.db.TransferLease(d.ctx, []byte("k0"), 1)) })
 	d.on.Store(true)
 	ctx, cancel := context.WithTimeout(d.ctx, 7*time.Second)
 	defer cancel()
-	_, getErr := d.db.Get(ctx, []byte("k0"))
+	_, err = d.db.Get(ctx, []byte("k0"))
 	require.Positive(t, d.met.Load(), "the get went to the disk")
+	require.NoError(t, err)
+	return d
+}
+
+func TestNodeWhoseReadsHangIsReported(t *testing.T) {
+	d := getBesideHungReads(t, "off")
 	status, err := d.db.Status(d.ctx)
 	require.NoError(t, err)
 	require.Regexp(t, "Node 1 is slow: its disk|Node 1's disk has a fault", strings.Join(status.Problems, "\n"))
-	require.NoError(t, getErr)
 	d.awaitProblem("Node 1's disk has a fault")
+}
+
+// A follower answers the get within milliseconds, before the disk can be called slow.
+func TestNodeWhoseReadsHangIsReportedThoughHedgesHideIt(t *testing.T) {
+	getBesideHungReads(t, "on").awaitProblem("Node 1's disk has a fault")
 }
 
 // leavePart prepares a write of so many bytes, for a transaction that never goes on.
