@@ -62,3 +62,57 @@ The runs at 10 GB began during the indexes' checks. In the second and third, tho
 | Until caught up, s | 8.83; 6.96; 12.40 | 8.11; 11.59; 12.45 |
 | Writes stopped by the switch back, s | 0.57; 0.52; 0.59 | 0.53; 0.65; 0.55 |
 | Stolen | 0.00; 0.00; 1.6 | 0.02; 4.3; 2.2 |
+
+## Contention
+
+The trunk is `96b857e9`. Each older build had its own client, with the trunk's shapes copied into its `bench`. PostgreSQL 18.6 ran just after the trunk. Cells are commits a second from 64 callers, with the p99 in ms.
+
+| Shape | Trunk | `7f87533c` | PostgreSQL |
+|---|---|---|---|
+| `transfer/begin` | 2,215 (211); 1,357 (507); 1,570 (314) | 1,725 (491); 1,870 (376); 1,595 (541) | |
+| `trio/begin` | 1,489 (67); 526 (298); 869 (140) | 1,512 (94); 1,435 (107); 1,352 (103) | |
+| `transfer` | 7,195 (28); 5,925 (34); 6,341 (31) | 7,252 (26); 6,728 (29); 6,141 (32) | 4,170 (48); 1,447 (140); 3,914 (50) |
+| `trio` | 1,831 (121); 1,153 (211); 1,621 (223) | 1,736 (173); 1,653 (169); 1,727 (200) | 2,251 (68); 1,822 (81); 1,946 (77) |
+| `transfer/add` | 5,558 (41); 3,504 (67); 4,481 (52) | 2,960 (119); 2,835 (128); 2,956 (153) | |
+| `depot/add` | 2,167 (35); 1,597 (58); 2,016 (39) | 638 (121); 592 (117); 558 (124) | |
+| Stolen | 0.00; 1.29; 0.23 | 0.00; 0.01; 0.03 | 0.00; 0.91; 0.00 |
+
+The host took more from the trunk's runs, and only the first pair was quiet. There `transfer/begin` gained 28%, near [the simulator's 21%](../decisions/retries-by-hand.md), and `trio/begin` nothing. The other two pairs do not rule out a loss.
+
+`bench hot` took turns with `c0f6c2cb`, which had [bug 1405](../bugs/1405-early-read-past-a-false-condition.md). Cells are commits a second.
+
+| Case and handles | Callers | Trunk | `c0f6c2cb` |
+|---|---|---|---|
+| `interactive` | 16 | 8,834; 7,529; 8,873 | 8,654; 8,042; 7,248 |
+| `one-shot` | 256 | 66,774; 50,685; 57,162 | 74,825; 68,167; 67,549 |
+| `no-add/1` | 16 | 9,061; 6,002; 7,158 | 8,449; 6,919; 7,908 |
+| | 256 | 30,570; 25,329; 26,792 | 32,882; 27,198; 28,337 |
+| `no-add/16` | 16 | 3,648; 2,778; 3,214 | 3,860; 2,273; 3,650 |
+| | 256 | 21,760; 15,980; 19,563 | 21,641; 12,394; 17,774 |
+| `add-near/1` | 16 | 8,008; 6,163; 7,328 | 7,441; 3,526; 5,265 |
+| | 256 | 32,278; 23,272; 26,036 | 28,758; 15,640; 22,142 |
+| `add-near/16` | 16 | 3,635; 2,811; 3,070 | 3,918; 1,784; 2,432 |
+| | 256 | 18,118; 15,054; 17,010 | 20,758; 11,050; 14,984 |
+| `add-far/1` | 16 | 3,738; 3,164; 3,474 | 4,500; 2,690; 3,304 |
+| | 256 | 6,737; 5,548; 7,066 | 11,398; 8,232; 9,348 |
+| `add-far/16` | 16 | 2,594; 2,126; 2,374 | 3,100; 2,164; 2,657 |
+| | 256 | 8,860; 5,950; 9,120 | 11,446; 7,952; 8,430 |
+| Stolen | | 0.00; 0.03; 0.01 | 0.00; 0.65; 0.06 |
+
+`one-shot` and `add-far/1` with 256 callers are slower in every pair. Neither was profiled, and `7f87533c` did not run them.
+
+## Restores
+
+The same trunk and machine. Each build made its own chain with `--keep` and `--seed 20270110`, and restored it with `--repeats 1 --times 0`. All twelve restores had exactly the 16,012,818 rows.
+
+| | Trunk | `7f87533c` |
+|---|---|---|
+| One full backup: s | 3.31; 3.62; 2.94 | 3.23; 3.73; 3.54 |
+| Core-seconds | 14.8; 16.9; 15.0 | 24.9; 29.4; 27.8 |
+| MB for each | 90.0; 78.9; 89.1 | 54.7; 46.3; 49.0 |
+| The chain: s | 4.50; 5.93; 5.14 | 6.88; 7.99; 7.50 |
+| Core-seconds | 33.8; 43.5; 37.5 | 38.4; 48.2; 44.7 |
+| MB for each | 39.4; 30.6; 35.6 | 35.5; 28.3; 30.5 |
+| Stolen | 0.01; 1.59; 0.48 | 0.00; 1.33; 0.31 |
+
+Two runs of [an earlier build](../decisions/cold-memory.md) had taken 3.3 s each for the full backup, and 4.5 and 4.8 for the chain, at 85 and 93 MB and at 38 and 39. The chain of 20 GB was not run, nor `--serve` again.
