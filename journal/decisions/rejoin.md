@@ -51,7 +51,7 @@ Here each took 3,000 writes a second for a minute: about 180,000 versions. All s
 | 0.05 | 4.7, 2.5, 2.1, 0.9 | 5.8, 3.0, 2.4, 1.1 | 1.07, 0.56, 0.54, 0.39 | 8, 4, 1, 0 |
 | 0.5 | 2.0, 1.6, 1.2 | 2.7, 2.2, 1.4 | 0.69, 0.48, 0.45 | 7, 1, 0 |
 
-The first run of each size was of the first build. The output of a fourth at 0.5 GB was deleted unread. The machine grew quieter meanwhile, which outweighs the size. **Larger sizes and the main job's rate are unmeasured.**
+The first run of each size was of the first build. The output of a fourth at 0.5 GB was deleted unread. The machine grew quieter meanwhile, which outweighs the size. [Later runs](../measurements/features-timed.md#rejoining) have 1 and 10 GB, at 25,000 writes a second.
 
 By hand, on the first build, four writers ran through a switch, a return, a drill and a takeover. A rejoin followed each, and each of the eight steps had a `kill -9`, one of them just after its end.
 Of 935 acknowledged transactions, none was lost, torn, or both given up and kept.
