@@ -70,6 +70,14 @@ The price: a race in the later part of about half of the scenes is found only by
 The same run failed a test of hints, on real sockets, whose lease moved in its midst. By its hints, a permit had lapsed on the busy machine; I did not reproduce it.
 Tests that ask for their leases to be held now run without permits if they are on real time.
 
+## What the runs that repeat found
+
+A test that fails in some orders now fails for some commits, and then every time. So the last change to the product must be followed by these stages, and a failure must be traced at its own commit: any other reshuffles it.
+In one day they showed [a holder that was blamed for its followers' full disks, and two stalls at a cut](cut-and-return.md), and a test that hedged reads had made fail in two runs of five.
+That last failure gave the same closing number in another directory, with another environment and other cores. `-v` changed it.
+
+Planted bugs are now the largest cost: about 430 take 17 minutes beside the other stages, mostly to compile.
+
 ## Two cores
 
 The simulator's scenes need more than the ten minutes that `go test` gives a package, and no package can change that limit. Skipping scenes near the
