@@ -156,3 +156,9 @@ This reader wrote none of them. It ran the first and the last five times each, a
 | `NodeThatHandsItsLeaseOffKeepsItsRequests`, now with `ForAWhile` | Outdated by [bug 2730](../decisions/cut-and-return.md), and replaced by one as strict. It required that a node keep a commit for a second, which was the bug. It now requires exactly 149 ms of one that answers, and 150 to 400 ms of a silent one. Each scene still requires that the add applies once. The limit that grows with slow answers is not played |
 | The two tests of [bug 2962](2962-index-opened-over-recovered-rows.md) have node 1 own the fill | Sound. No assertion changed, and a new one checks the owner. The second test sends an OPEN by hand, which a job that is lost before its checkpoint never sends. The first is narrower: it no longer meets a lost owner by chance |
 | `ABriefReadLeavesACrowdedDiskAlone` also sets a long recent wait | Sound. A disk is now crowded by both the number and the length of its waits, and the assertions are the same. `ManyQuickWaitsAreNoCrowd` has the other side, and a disk that hangs |
+
+### A node whose reads hang, read by another and not run
+
+`NodeWhoseReadsHangIsReported` was outdated by hedged reads: it required that `status` name the disk as soon as the get returned, but a follower now answers long before the 4 s that make [a hung read](269-reads-that-hang.md) a fault.
+The replacement is as strict with `hedged_reads` off, where it keeps every assertion and limit.
+With the default, on, `NodeWhoseReadsHangIsReportedThoughHedgesHideIt` still requires that the get reach the disk and succeed and that the fault be named in the end, but not that `status` show anything at once.
