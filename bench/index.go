@@ -35,39 +35,73 @@ type indexRun struct {
 	*system.Waybill
 }
 
-func (b *bench) index(ctx context.Context) error {
+// withIndexes runs some steps on a new cluster.
+func (b *bench) withIndexes(ctx context.Context, steps ...func(indexRun, context.Context) error) error {
 	w, err := b.StartWaybill(ctx, false)
 	if err != nil {
 		return err
 	}
 	defer w.Close()
-	r := indexRun{b, w}
-	create := func(prefix string) error {
-		return errorOf(w.DB.CreateIndex(ctx, waybill.Index{Name: prefix, Prefix: []byte(prefix + "/"), Fields: []string{"order"}}, waybill.IndexOptions{}))
+	for i := 0; i < len(steps) && err == nil; i++ {
+		err = steps[i](indexRun{b, w}, ctx)
 	}
-	for _, step := range []func() error{
-		func() error { return r.importOrders(ctx, "plain", 0) },
-		func() error { return r.importOrders(ctx, "plain", 1) },
-		func() error { return r.writeOrders(ctx, "put-before-any-index", r.putUnder("plain")) },
-		func() error { return create("indexed") },
-		func() error { return r.importOrders(ctx, "indexed", 0) },
-		func() error { return r.importOrders(ctx, "indexed", 1) },
-		func() error { return r.lookUpOrders(ctx) },
-		func() error { return r.writeOrders(ctx, "put-indexed", r.putUnder("indexed")) },
-		func() error { return r.writeOrders(ctx, "put-beside-an-index", r.putUnder("plain")) },
-		func() error { return r.writeOrders(ctx, "move-by-hand", r.moveByHand) },
-		func() error { return costed("waybill", "backfill", w, func() error { return create("plain") }) },
-	} {
-		if err := step(); err != nil {
-			return err
-		}
-	}
+	return err
+}
+
+func (b *bench) index(ctx context.Context) error {
+	return b.withIndexes(ctx, indexRun.importAll, indexRun.lookUpOrders, indexRun.writeAndFill, indexRun.checkAll)
+}
+
+func (b *bench) indexImport(ctx context.Context) error {
+	return b.withIndexes(ctx, indexRun.importAll, indexRun.lookUpOrders)
+}
+
+func (b *bench) indexBeside(ctx context.Context) error { return b.withIndexes(ctx, indexRun.putBeside) }
+
+func (r indexRun) create(ctx context.Context, prefix string) error {
+	return errorOf(r.DB.CreateIndex(ctx, waybill.Index{Name: prefix, Prefix: []byte(prefix + "/"), Fields: []string{"order"}}, waybill.IndexOptions{}))
+}
+
+func (r indexRun) importAll(ctx context.Context) error {
+	return errors.Join(r.importOrders(ctx, "plain", 0), r.importOrders(ctx, "plain", 1),
+		r.create(ctx, "indexed"), r.importOrders(ctx, "indexed", 0), r.importOrders(ctx, "indexed", 1))
+}
+
+func (r indexRun) writeAndFill(ctx context.Context) error {
+	return errors.Join(r.reportWrites(ctx, "put-indexed", r.putUnder("indexed")), r.reportWrites(ctx, "move-by-hand", r.moveByHand),
+		costed("waybill", "backfill", r.Waybill, func() error { return r.create(ctx, "plain") }))
+}
+
+func (r indexRun) checkAll(ctx context.Context) error {
 	for _, name := range []string{"indexed", "plain"} {
-		if found, err := w.DB.CheckIndex(ctx, name); err != nil || found.Missing > 0 || found.Rows != uint64(2*b.rows) {
+		if found, err := r.DB.CheckIndex(ctx, name); err != nil || found.Missing > 0 || found.Rows != uint64(2*r.rows) {
 			return errors.Join(fmt.Errorf("the index %s has %+v, so no figure counts", name, found), err)
 		}
 	}
 	return nil
+}
+
+// putBeside times the same puts while another prefix has a whole index, and while it has none. A put grows dearer as the nodes
+// fill, so the rounds go without, with, with, without, and so on.
+func (r indexRun) putBeside(ctx context.Context) error {
+	const rounds, settle = 12, 2 * time.Second
+	err := errors.Join(r.importOrders(ctx, "plain", 0), r.importOrders(ctx, "other", 0))
+	for round := 0; round < rounds && err == nil; round++ {
+		name := "put-beside-an-index"
+		switch round % 4 {
+		case 0:
+			name = "put-with-no-index"
+		case 1:
+			err = r.create(ctx, "other")
+		case 3:
+			name, err = "put-with-no-index", errorOf(r.DB.DropIndex(ctx, "other", waybill.IndexOptions{}))
+		}
+		time.Sleep(settle)
+		if err == nil {
+			err = r.reportWrites(ctx, name, r.putUnder("plain"))
+		}
+	}
+	return err
 }
 
 func shipmentOf(order int, random *rand.Rand) []byte {
@@ -141,8 +175,8 @@ func (r indexRun) moveByHand(ctx context.Context, random *rand.Rand) error {
 	}))
 }
 
-// writeOrders reports the latency of one kind of write at a steady rate, and all the servers' CPU time for each.
-func (r indexRun) writeOrders(ctx context.Context, name string, write orderWrite) error {
+// reportWrites reports the latency of one kind of write at a steady rate, and all the servers' CPU time for each.
+func (r indexRun) reportWrites(ctx context.Context, name string, write orderWrite) error {
 	before, err := system.Measure(r.Waybill)
 	if err != nil {
 		return err

@@ -84,6 +84,8 @@ func rootCommand() *cobra.Command {
 		{"merge", "A file of updates and cancellations beside the ledger mix, against MERGE", b.merge},
 		{"purge", "A purge against the import of its rows: time and memory", b.purge},
 		{"index", "Lookups, and what an index adds to writes and imports", b.index},
+		{"indeximport", "Only the imports and lookups of that", b.indexImport},
+		{"indexbeside", "What an index costs the writes of other keys", b.indexBeside},
 		{"chain", "Incremental backups, and the restore of a long chain against that of a full backup", b.chain},
 		{"queue", "A scan for one row behind deleted ones, before and after a restart", b.queue},
 		{"hot", "Commits a second to one key, on each system", b.hot},
@@ -114,8 +116,10 @@ func rootCommand() *cobra.Command {
 		b.fullNodeCommand(),
 		b.chainCommand("longchain", "Restores of a chain with deletions and imports, checked at random times", chains.Long, chains.Options{Links: 170, Times: 200, Repeats: 5}),
 		b.chainCommand("heavychain", "Backup, restore, verification and expiry of a chain on storage as slow as S3, with their requests", chains.Heavy, chains.Options{Links: 170, Times: 1, Repeats: 3}),
+		b.chainCommand("widechain", "The start and the gets of 'backup serve', on hollow chains of up to 60,000 ranges", chains.Wide, chains.Options{Links: 170, Repeats: 3}),
 		b.chainCommand("weekchain", "Restores of a week of continuous backup, against those of 170 links", chains.Week, chains.Options{Links: 60_480, Times: 50, Repeats: 7}),
 	)
+	root.AddCommand(b.neighboursCommands()...)
 	return root
 }
 

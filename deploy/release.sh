@@ -20,13 +20,15 @@ version=$("$work/waybill" version | sed -E 's/^waybill \(?([^,)]*).*/\1/')
 for platform in "$@"; do
   name=waybill-$version-${platform/\//-}
   dir=$work/$name
-  mkdir -p "$dir/api" "$dir/completions" "$dir/deploy"
+  mkdir -p "$dir/completions" "$dir/deploy"
   GOOS=${platform%/*} GOARCH=${platform#*/} build "$dir/waybill"
   for shell in bash zsh fish; do
     "$work/waybill" completion "$shell" >"$dir/completions/waybill.$shell"
   done
   cp -R LICENSE README.md CHANGELOG.md docs "$dir"
-  cp api/*.proto "$dir/api"
+  # The manual links to pages and schemas that lie beside the code.
+  find api bench clients examples internal journal test -name node_modules -prune -o -type f \
+    \( -name '*.md' -o -name '*.svg' -o -name '*.proto' -o -name doc.go -o -name outsider_test.go \) -print | tar -cf - -T - | tar -xf - -C "$dir"
   cp -R deploy/{alerts.yml,chart,dashboard.json,waybill.env,waybill.service} "$dir/deploy"
   tar -czf "$out/$name.tar.gz" -C "$work" "$name"
   echo "$out/$name.tar.gz"

@@ -12,13 +12,14 @@ import (
 // Batches are put together and taken apart by hand, so that no goroutine has to encode or decode a whole
 // one, and so that a plain get allocates nothing. These are the first bytes of their fields.
 const (
-	requestsTag  = 1<<3 | byte(protowire.BytesType)
-	forwardedTag = 2<<3 | byte(protowire.BytesType)
-	pingTag      = 3<<3 | byte(protowire.VarintType)
-	getsTag      = 4<<3 | byte(protowire.BytesType)
-	steadyTag    = 5<<3 | byte(protowire.VarintType)
-	inFlightTag  = 6<<3 | byte(protowire.VarintType)
-	relayTag     = 7<<3 | byte(protowire.VarintType)
+	requestsTag      = 1<<3 | byte(protowire.BytesType)
+	forwardedTag     = 2<<3 | byte(protowire.BytesType)
+	pingTag          = 3<<3 | byte(protowire.VarintType)
+	getsTag          = 4<<3 | byte(protowire.BytesType)
+	steadyTag        = 5<<3 | byte(protowire.VarintType)
+	inFlightTag      = 6<<3 | byte(protowire.VarintType)
+	readsInFlightTag = 8<<3 | byte(protowire.VarintType)
+	relayTag         = 7<<3 | byte(protowire.VarintType)
 
 	responsesTag = 1<<3 | byte(protowire.BytesType)
 	foundTag     = 6<<3 | byte(protowire.BytesType)
@@ -99,8 +100,9 @@ func AppendSteady(batch []byte) []byte { return append(batch, steadyTag, 1) }
 func AppendRelay(batch []byte) []byte { return append(batch, relayTag, 1) }
 
 // AppendInFlight tells in an encoded RequestBatch how much of its credit the router is using.
-func AppendInFlight(batch []byte, calls int) []byte {
-	return protowire.AppendVarint(append(batch, inFlightTag), uint64(calls))
+func AppendInFlight(batch []byte, writes, reads int32) []byte {
+	batch = protowire.AppendVarint(append(batch, inFlightTag), uint64(writes+reads))
+	return protowire.AppendVarint(append(batch, readsInFlightTag), uint64(reads))
 }
 
 // Split is UnmarshalVT, except that the gets point into the frame and have been checked for ParseGet.

@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type IngestPartitionRequest_Work int32
+
+const (
+	// Ingest the rows, and derive their entries.
+	IngestPartitionRequest_ROWS IngestPartitionRequest_Work = 0
+	// Only derive, since the first entries were lost.
+	IngestPartitionRequest_DERIVE IngestPartitionRequest_Work = 1
+	// The span and the sources are those of entries.
+	IngestPartitionRequest_ENTRIES IngestPartitionRequest_Work = 2
+)
+
+// Enum value maps for IngestPartitionRequest_Work.
+var (
+	IngestPartitionRequest_Work_name = map[int32]string{
+		0: "ROWS",
+		1: "DERIVE",
+		2: "ENTRIES",
+	}
+	IngestPartitionRequest_Work_value = map[string]int32{
+		"ROWS":    0,
+		"DERIVE":  1,
+		"ENTRIES": 2,
+	}
+)
+
+func (x IngestPartitionRequest_Work) Enum() *IngestPartitionRequest_Work {
+	p := new(IngestPartitionRequest_Work)
+	*p = x
+	return p
+}
+
+func (x IngestPartitionRequest_Work) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IngestPartitionRequest_Work) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_wire_import_proto_enumTypes[0].Descriptor()
+}
+
+func (IngestPartitionRequest_Work) Type() protoreflect.EnumType {
+	return &file_api_wire_import_proto_enumTypes[0]
+}
+
+func (x IngestPartitionRequest_Work) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IngestPartitionRequest_Work.Descriptor instead.
+func (IngestPartitionRequest_Work) EnumDescriptor() ([]byte, []int) {
+	return file_api_wire_import_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type SortBlobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -150,6 +202,7 @@ type DescribeRunSetRequest struct {
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	// How many run sets the job may have. Each one's share of the samples, and of the runs, follows from it.
 	RunSets       uint32 `protobuf:"varint,2,opt,name=run_sets,json=runSets,proto3" json:"run_sets,omitempty"`
+	OfEntries     bool   `protobuf:"varint,3,opt,name=of_entries,json=ofEntries,proto3" json:"of_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +249,13 @@ func (x *DescribeRunSetRequest) GetRunSets() uint32 {
 		return x.RunSets
 	}
 	return 0
+}
+
+func (x *DescribeRunSetRequest) GetOfEntries() bool {
+	if x != nil {
+		return x.OfEntries
+	}
+	return false
 }
 
 // RunSet describes one node's sorted rows.
@@ -266,6 +326,7 @@ type ReadRunSetRequest struct {
 	Job           uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	RunSet        uint64                 `protobuf:"fixed64,2,opt,name=run_set,json=runSet,proto3" json:"run_set,omitempty"`
 	Span          *Span                  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	OfEntries     bool                   `protobuf:"varint,4,opt,name=of_entries,json=ofEntries,proto3" json:"of_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,14 +382,24 @@ func (x *ReadRunSetRequest) GetSpan() *Span {
 	return nil
 }
 
+func (x *ReadRunSetRequest) GetOfEntries() bool {
+	if x != nil {
+		return x.OfEntries
+	}
+	return false
+}
+
 type IngestPartitionRequest struct {
 	state   protoimpl.MessageState           `protogen:"open.v1"`
 	Job     uint64                           `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	Span    *Span                            `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	Sources []*IngestPartitionRequest_Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	// The import's rules. Its inputs are left out.
-	Rules         *api.ImportSpec `protobuf:"bytes,4,opt,name=rules,proto3" json:"rules,omitempty"`
-	Author        string          `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Rules  *api.ImportSpec             `protobuf:"bytes,4,opt,name=rules,proto3" json:"rules,omitempty"`
+	Author string                      `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Work   IngestPartitionRequest_Work `protobuf:"varint,6,opt,name=work,proto3,enum=waybill.wire.IngestPartitionRequest_Work" json:"work,omitempty"`
+	// The indexes to derive entries for.
+	Indexes       []*Index `protobuf:"bytes,7,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,13 +469,29 @@ func (x *IngestPartitionRequest) GetAuthor() string {
 	return ""
 }
 
-// IngestPartitionResponse has one of its fields.
+func (x *IngestPartitionRequest) GetWork() IngestPartitionRequest_Work {
+	if x != nil {
+		return x.Work
+	}
+	return IngestPartitionRequest_ROWS
+}
+
+func (x *IngestPartitionRequest) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// IngestPartitionResponse has one of its first three fields.
 type IngestPartitionResponse struct {
 	state  protoimpl.MessageState         `protogen:"open.v1"`
 	Result *api.ImportResult              `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	Clash  *IngestPartitionResponse_Clash `protobuf:"bytes,2,opt,name=clash,proto3" json:"clash,omitempty"`
 	// Why a source could not be read.
-	Lost          string `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost string `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Where the entries are kept.
+	Store         uint32 `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +547,13 @@ func (x *IngestPartitionResponse) GetLost() string {
 	return ""
 }
 
+func (x *IngestPartitionResponse) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
 // Input is one input that the run set holds in full.
 type RunSet_Input struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -467,7 +561,7 @@ type RunSet_Input struct {
 	Rows  uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Of a blob's bytes.
 	Checksum uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// The tightest span around its rows, if it has any.
+	// The tightest span around its rows, if it has any. Among entries an input is a partition, and this is its span.
 	Span          *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -711,7 +805,7 @@ var File_api_wire_import_proto protoreflect.FileDescriptor
 
 const file_api_wire_import_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/import.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\x14api/wire/range.proto\"}\n" +
+	"\x15api/wire/import.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"}\n" +
 	"\x0fSortBlobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05input\x18\x02 \x01(\rR\x05input\x12\x10\n" +
@@ -719,10 +813,12 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x06format\x18\x04 \x01(\v2\x18.waybill.v1.ImportFormatR\x06format\"8\n" +
 	"\fSortProgress\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\rR\x05store\"D\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"c\n" +
 	"\x15DescribeRunSetRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x19\n" +
-	"\brun_sets\x18\x02 \x01(\rR\arunSets\"\xac\x02\n" +
+	"\brun_sets\x18\x02 \x01(\rR\arunSets\x12\x1d\n" +
+	"\n" +
+	"of_entries\x18\x03 \x01(\bR\tofEntries\"\xac\x02\n" +
 	"\x06RunSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x1a.waybill.wire.RunSet.InputR\x06inputs\x125\n" +
@@ -734,25 +830,35 @@ const file_api_wire_import_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\x12.waybill.wire.SpanR\x04span\x1a0\n" +
 	"\x06Sample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"f\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x85\x01\n" +
 	"\x11ReadRunSetRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x17\n" +
 	"\arun_set\x18\x02 \x01(\x06R\x06runSet\x12&\n" +
-	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\"\xb0\x02\n" +
+	"\x04span\x18\x03 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x1d\n" +
+	"\n" +
+	"of_entries\x18\x04 \x01(\bR\tofEntries\"\xc9\x03\n" +
 	"\x16IngestPartitionRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12E\n" +
 	"\asources\x18\x03 \x03(\v2+.waybill.wire.IngestPartitionRequest.SourceR\asources\x12,\n" +
 	"\x05rules\x18\x04 \x01(\v2\x16.waybill.v1.ImportSpecR\x05rules\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\x1aO\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x12=\n" +
+	"\x04work\x18\x06 \x01(\x0e2).waybill.wire.IngestPartitionRequest.WorkR\x04work\x12-\n" +
+	"\aindexes\x18\a \x03(\v2\x13.waybill.wire.IndexR\aindexes\x1aO\n" +
 	"\x06Source\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x17\n" +
 	"\arun_set\x18\x02 \x01(\x06R\x06runSet\x12\x16\n" +
-	"\x06inputs\x18\x03 \x03(\rR\x06inputs\"\xef\x01\n" +
+	"\x06inputs\x18\x03 \x03(\rR\x06inputs\")\n" +
+	"\x04Work\x12\b\n" +
+	"\x04ROWS\x10\x00\x12\n" +
+	"\n" +
+	"\x06DERIVE\x10\x01\x12\v\n" +
+	"\aENTRIES\x10\x02\"\x85\x02\n" +
 	"\x17IngestPartitionResponse\x120\n" +
 	"\x06result\x18\x01 \x01(\v2\x18.waybill.v1.ImportResultR\x06result\x12A\n" +
 	"\x05clash\x18\x02 \x01(\v2+.waybill.wire.IngestPartitionResponse.ClashR\x05clash\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\tR\x04lost\x1aK\n" +
+	"\x04lost\x18\x03 \x01(\tR\x04lost\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\rR\x05store\x1aK\n" +
 	"\x05Clash\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x04R\x06origin\x12\x18\n" +
@@ -774,46 +880,51 @@ func file_api_wire_import_proto_rawDescGZIP() []byte {
 	return file_api_wire_import_proto_rawDescData
 }
 
+var file_api_wire_import_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_wire_import_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_wire_import_proto_goTypes = []any{
-	(*SortBlobRequest)(nil),               // 0: waybill.wire.SortBlobRequest
-	(*SortProgress)(nil),                  // 1: waybill.wire.SortProgress
-	(*DescribeRunSetRequest)(nil),         // 2: waybill.wire.DescribeRunSetRequest
-	(*RunSet)(nil),                        // 3: waybill.wire.RunSet
-	(*ReadRunSetRequest)(nil),             // 4: waybill.wire.ReadRunSetRequest
-	(*IngestPartitionRequest)(nil),        // 5: waybill.wire.IngestPartitionRequest
-	(*IngestPartitionResponse)(nil),       // 6: waybill.wire.IngestPartitionResponse
-	(*RunSet_Input)(nil),                  // 7: waybill.wire.RunSet.Input
-	(*RunSet_Sample)(nil),                 // 8: waybill.wire.RunSet.Sample
-	(*IngestPartitionRequest_Source)(nil), // 9: waybill.wire.IngestPartitionRequest.Source
-	(*IngestPartitionResponse_Clash)(nil), // 10: waybill.wire.IngestPartitionResponse.Clash
-	(*api.ImportFormat)(nil),              // 11: waybill.v1.ImportFormat
-	(*Span)(nil),                          // 12: waybill.wire.Span
-	(*api.ImportSpec)(nil),                // 13: waybill.v1.ImportSpec
-	(*api.ImportResult)(nil),              // 14: waybill.v1.ImportResult
+	(IngestPartitionRequest_Work)(0),      // 0: waybill.wire.IngestPartitionRequest.Work
+	(*SortBlobRequest)(nil),               // 1: waybill.wire.SortBlobRequest
+	(*SortProgress)(nil),                  // 2: waybill.wire.SortProgress
+	(*DescribeRunSetRequest)(nil),         // 3: waybill.wire.DescribeRunSetRequest
+	(*RunSet)(nil),                        // 4: waybill.wire.RunSet
+	(*ReadRunSetRequest)(nil),             // 5: waybill.wire.ReadRunSetRequest
+	(*IngestPartitionRequest)(nil),        // 6: waybill.wire.IngestPartitionRequest
+	(*IngestPartitionResponse)(nil),       // 7: waybill.wire.IngestPartitionResponse
+	(*RunSet_Input)(nil),                  // 8: waybill.wire.RunSet.Input
+	(*RunSet_Sample)(nil),                 // 9: waybill.wire.RunSet.Sample
+	(*IngestPartitionRequest_Source)(nil), // 10: waybill.wire.IngestPartitionRequest.Source
+	(*IngestPartitionResponse_Clash)(nil), // 11: waybill.wire.IngestPartitionResponse.Clash
+	(*api.ImportFormat)(nil),              // 12: waybill.v1.ImportFormat
+	(*Span)(nil),                          // 13: waybill.wire.Span
+	(*api.ImportSpec)(nil),                // 14: waybill.v1.ImportSpec
+	(*Index)(nil),                         // 15: waybill.wire.Index
+	(*api.ImportResult)(nil),              // 16: waybill.v1.ImportResult
 }
 var file_api_wire_import_proto_depIdxs = []int32{
-	11, // 0: waybill.wire.SortBlobRequest.format:type_name -> waybill.v1.ImportFormat
-	7,  // 1: waybill.wire.RunSet.inputs:type_name -> waybill.wire.RunSet.Input
-	8,  // 2: waybill.wire.RunSet.samples:type_name -> waybill.wire.RunSet.Sample
-	12, // 3: waybill.wire.ReadRunSetRequest.span:type_name -> waybill.wire.Span
-	12, // 4: waybill.wire.IngestPartitionRequest.span:type_name -> waybill.wire.Span
-	9,  // 5: waybill.wire.IngestPartitionRequest.sources:type_name -> waybill.wire.IngestPartitionRequest.Source
-	13, // 6: waybill.wire.IngestPartitionRequest.rules:type_name -> waybill.v1.ImportSpec
-	14, // 7: waybill.wire.IngestPartitionResponse.result:type_name -> waybill.v1.ImportResult
-	10, // 8: waybill.wire.IngestPartitionResponse.clash:type_name -> waybill.wire.IngestPartitionResponse.Clash
-	12, // 9: waybill.wire.RunSet.Input.span:type_name -> waybill.wire.Span
-	0,  // 10: waybill.wire.ImportWorker.SortBlob:input_type -> waybill.wire.SortBlobRequest
-	2,  // 11: waybill.wire.ImportWorker.DescribeRunSet:input_type -> waybill.wire.DescribeRunSetRequest
-	5,  // 12: waybill.wire.ImportWorker.IngestPartition:input_type -> waybill.wire.IngestPartitionRequest
-	1,  // 13: waybill.wire.ImportWorker.SortBlob:output_type -> waybill.wire.SortProgress
-	3,  // 14: waybill.wire.ImportWorker.DescribeRunSet:output_type -> waybill.wire.RunSet
-	6,  // 15: waybill.wire.ImportWorker.IngestPartition:output_type -> waybill.wire.IngestPartitionResponse
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: waybill.wire.SortBlobRequest.format:type_name -> waybill.v1.ImportFormat
+	8,  // 1: waybill.wire.RunSet.inputs:type_name -> waybill.wire.RunSet.Input
+	9,  // 2: waybill.wire.RunSet.samples:type_name -> waybill.wire.RunSet.Sample
+	13, // 3: waybill.wire.ReadRunSetRequest.span:type_name -> waybill.wire.Span
+	13, // 4: waybill.wire.IngestPartitionRequest.span:type_name -> waybill.wire.Span
+	10, // 5: waybill.wire.IngestPartitionRequest.sources:type_name -> waybill.wire.IngestPartitionRequest.Source
+	14, // 6: waybill.wire.IngestPartitionRequest.rules:type_name -> waybill.v1.ImportSpec
+	0,  // 7: waybill.wire.IngestPartitionRequest.work:type_name -> waybill.wire.IngestPartitionRequest.Work
+	15, // 8: waybill.wire.IngestPartitionRequest.indexes:type_name -> waybill.wire.Index
+	16, // 9: waybill.wire.IngestPartitionResponse.result:type_name -> waybill.v1.ImportResult
+	11, // 10: waybill.wire.IngestPartitionResponse.clash:type_name -> waybill.wire.IngestPartitionResponse.Clash
+	13, // 11: waybill.wire.RunSet.Input.span:type_name -> waybill.wire.Span
+	1,  // 12: waybill.wire.ImportWorker.SortBlob:input_type -> waybill.wire.SortBlobRequest
+	3,  // 13: waybill.wire.ImportWorker.DescribeRunSet:input_type -> waybill.wire.DescribeRunSetRequest
+	6,  // 14: waybill.wire.ImportWorker.IngestPartition:input_type -> waybill.wire.IngestPartitionRequest
+	2,  // 15: waybill.wire.ImportWorker.SortBlob:output_type -> waybill.wire.SortProgress
+	4,  // 16: waybill.wire.ImportWorker.DescribeRunSet:output_type -> waybill.wire.RunSet
+	7,  // 17: waybill.wire.ImportWorker.IngestPartition:output_type -> waybill.wire.IngestPartitionResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_import_proto_init() }
@@ -821,19 +932,21 @@ func file_api_wire_import_proto_init() {
 	if File_api_wire_import_proto != nil {
 		return
 	}
+	file_api_wire_index_proto_init()
 	file_api_wire_range_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_import_proto_rawDesc), len(file_api_wire_import_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_wire_import_proto_goTypes,
 		DependencyIndexes: file_api_wire_import_proto_depIdxs,
+		EnumInfos:         file_api_wire_import_proto_enumTypes,
 		MessageInfos:      file_api_wire_import_proto_msgTypes,
 	}.Build()
 	File_api_wire_import_proto = out.File

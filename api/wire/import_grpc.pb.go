@@ -29,7 +29,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // ImportWorker does part of an import for the node that runs the job. Each node keeps the inputs that it has
-// sorted for a job in one run set, until the job stops running or the node restarts.
+// sorted for a job in one run set, until the job stops running or the node restarts. It keeps the index entries that its
+// partitions have derived in a second one.
 type ImportWorkerClient interface {
 	// SortBlob adds an input to the node's run set, unless that has it. It tells of its progress meanwhile.
 	SortBlob(ctx context.Context, in *SortBlobRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SortProgress], error)
@@ -91,7 +92,8 @@ func (c *importWorkerClient) IngestPartition(ctx context.Context, in *IngestPart
 // for forward compatibility.
 //
 // ImportWorker does part of an import for the node that runs the job. Each node keeps the inputs that it has
-// sorted for a job in one run set, until the job stops running or the node restarts.
+// sorted for a job in one run set, until the job stops running or the node restarts. It keeps the index entries that its
+// partitions have derived in a second one.
 type ImportWorkerServer interface {
 	// SortBlob adds an input to the node's run set, unless that has it. It tells of its progress meanwhile.
 	SortBlob(*SortBlobRequest, grpc.ServerStreamingServer[SortProgress]) error

@@ -211,6 +211,7 @@ type RangeMessage struct {
 	// RAFT: an append or a heartbeat that needs no answer unless it is refused.
 	Notice bool `protobuf:"varint,21,opt,name=notice,proto3" json:"notice,omitempty"`
 	// RAFT: a leader's order to succeed it, or the vote that follows. CLAIM: the last holder ordered this term.
+	// In a poll: such an order has ended the lease of prior_term.
 	Handoff bool `protobuf:"varint,22,opt,name=handoff,proto3" json:"handoff,omitempty"`
 	// A vote or BACKING: nobody has vouched for the sender since it started. CLAIM: the epoch only lets the follower
 	// follow this term, whose leader does not serve yet. MISSING: another replica there still has the key that the claim named.

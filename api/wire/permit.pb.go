@@ -30,7 +30,7 @@ type PermitNote struct {
 	Hail bool `protobuf:"varint,3,opt,name=hail,proto3" json:"hail,omitempty"`
 	// The sender is watching this store, and may soon ask for a vote against it. Such a note has nothing else.
 	Suspect uint32 `protobuf:"varint,4,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	// The sender has found the receiver silent, and still hears nothing of it.
+	// The sender has found the receiver silent, and still hears nothing of it. Or its loops are stuck.
 	Deaf bool `protobuf:"varint,5,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// How long the oldest message has waited for the sender's loops, or zero if that is brief.
 	Backlog       int64 `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`

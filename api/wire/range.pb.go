@@ -296,7 +296,9 @@ type Route struct {
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Only in the answer to Describe: the stores whose replicas are vouched for, in touch with the holder and caught up,
 	// its own among them.
-	Current       []uint32 `protobuf:"varint,15,rep,packed,name=current,proto3" json:"current,omitempty"`
+	Current []uint32 `protobuf:"varint,15,rep,packed,name=current,proto3" json:"current,omitempty"`
+	// Only in that answer too: an index that must end before the range, which has lost writes, shows its rows again.
+	AwaitsIndex   string `protobuf:"bytes,16,opt,name=awaits_index,json=awaitsIndex,proto3" json:"awaits_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *Route) GetCurrent() []uint32 {
 		return x.Current
 	}
 	return nil
+}
+
+func (x *Route) GetAwaitsIndex() string {
+	if x != nil {
+		return x.AwaitsIndex
+	}
+	return ""
 }
 
 // Move tells a client of a lease that recently left the node.
@@ -457,12 +466,13 @@ const file_api_wire_range_proto_rawDesc = "" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\f\n" +
 	"\bINCOMING\x10\x02\x12\f\n" +
-	"\bOUTGOING\x10\x03\"}\n" +
+	"\bOUTGOING\x10\x03\"\xa0\x01\n" +
 	"\x05Route\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\acurrent\x18\x0f \x03(\rR\acurrent\"^\n" +
+	"\acurrent\x18\x0f \x03(\rR\acurrent\x12!\n" +
+	"\fawaits_index\x18\x10 \x01(\tR\vawaitsIndex\"^\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +

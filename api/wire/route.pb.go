@@ -39,7 +39,9 @@ type RequestBatch struct {
 	// How much of its credit the router is using, in calls.
 	InFlight uint32 `protobuf:"varint,6,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
 	// The node is the router's relay, and passes on the gets that it does not hold.
-	Relay         bool `protobuf:"varint,7,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay bool `protobuf:"varint,7,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The part of in_flight that uses read_credit.
+	ReadsInFlight uint32 `protobuf:"varint,8,opt,name=reads_in_flight,json=readsInFlight,proto3" json:"reads_in_flight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +125,13 @@ func (x *RequestBatch) GetRelay() bool {
 	return false
 }
 
+func (x *RequestBatch) GetReadsInFlight() uint32 {
+	if x != nil {
+		return x.ReadsInFlight
+	}
+	return 0
+}
+
 // ResponseBatch is whatever a node had queued for one router. Responses and found rows are encoded first,
 // and each starts with its ID, so that a router can hand them out without decoding them.
 type ResponseBatch struct {
@@ -146,6 +155,8 @@ type ResponseBatch struct {
 	Found [][]byte `protobuf:"bytes,6,rep,name=found,proto3" json:"found,omitempty"`
 	// Unless zero, the router's new credit, as package admission defines it.
 	Credit uint32 `protobuf:"varint,7,opt,name=credit,proto3" json:"credit,omitempty"`
+	// With credit, that for plain reads. A stream's first batch has none, nor does a node before protocol 7. Credit then stands for both.
+	ReadCredit uint32 `protobuf:"varint,8,opt,name=read_credit,json=readCredit,proto3" json:"read_credit,omitempty"`
 	// How many microseconds the node would like between the router's batches, if its callers do not wait for each other.
 	GapUs uint32 `protobuf:"varint,15,opt,name=gap_us,json=gapUs,proto3" json:"gap_us,omitempty"`
 	// The node has so many busy routers that gaps alone leave it too many packets.
@@ -252,6 +263,13 @@ func (x *ResponseBatch) GetFound() [][]byte {
 func (x *ResponseBatch) GetCredit() uint32 {
 	if x != nil {
 		return x.Credit
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetReadCredit() uint32 {
+	if x != nil {
+		return x.ReadCredit
 	}
 	return 0
 }
@@ -722,7 +740,7 @@ var File_api_wire_route_proto protoreflect.FileDescriptor
 
 const file_api_wire_route_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x15api/wire/member.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xe9\x01\n" +
+	"\x14api/wire/route.proto\x12\fwaybill.wire\x1a\x15api/wire/member.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\x91\x02\n" +
 	"\fRequestBatch\x121\n" +
 	"\brequests\x18\x01 \x03(\v2\x15.waybill.wire.RequestR\brequests\x123\n" +
 	"\tforwarded\x18\x02 \x03(\v2\x15.waybill.wire.RequestR\tforwarded\x12\x12\n" +
@@ -730,7 +748,8 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\x04gets\x18\x04 \x03(\fR\x04gets\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x1b\n" +
 	"\tin_flight\x18\x06 \x01(\rR\binFlight\x12\x14\n" +
-	"\x05relay\x18\a \x01(\bR\x05relay\"\xfa\x02\n" +
+	"\x05relay\x18\a \x01(\bR\x05relay\x12&\n" +
+	"\x0freads_in_flight\x18\b \x01(\rR\rreadsInFlight\"\x9b\x03\n" +
 	"\rResponseBatch\x124\n" +
 	"\tresponses\x18\x01 \x03(\v2\x16.waybill.wire.ResponseR\tresponses\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12(\n" +
@@ -742,7 +761,9 @@ const file_api_wire_route_proto_rawDesc = "" +
 	"\vchecks_runs\x18  \x01(\bR\n" +
 	"checksRuns\x12\x14\n" +
 	"\x05found\x18\x06 \x03(\fR\x05found\x12\x16\n" +
-	"\x06credit\x18\a \x01(\rR\x06credit\x12\x15\n" +
+	"\x06credit\x18\a \x01(\rR\x06credit\x12\x1f\n" +
+	"\vread_credit\x18\b \x01(\rR\n" +
+	"readCredit\x12\x15\n" +
 	"\x06gap_us\x18\x0f \x01(\rR\x05gapUs\x12\x18\n" +
 	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x16\n" +
 	"\x06hedges\x18\r \x01(\bR\x06hedges\"]\n" +

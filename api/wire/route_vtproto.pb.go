@@ -30,6 +30,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.Steady = m.Steady
 	r.InFlight = m.InFlight
 	r.Relay = m.Relay
+	r.ReadsInFlight = m.ReadsInFlight
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -76,6 +77,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.Run = m.Run
 	r.ChecksRuns = m.ChecksRuns
 	r.Credit = m.Credit
+	r.ReadCredit = m.ReadCredit
 	r.GapUs = m.GapUs
 	r.Crowded = m.Crowded
 	r.Hedges = m.Hedges
@@ -313,6 +315,11 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsInFlight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadsInFlight))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Relay {
 		i--
 		if m.Relay {
@@ -465,6 +472,11 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x68
+	}
+	if m.ReadCredit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadCredit))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Credit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credit))
@@ -966,6 +978,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.Relay {
 		n += 2
 	}
+	if m.ReadsInFlight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadsInFlight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1006,6 +1021,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.Credit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credit))
+	}
+	if m.ReadCredit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadCredit))
 	}
 	if m.Hedges {
 		n += 2
@@ -1392,6 +1410,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relay = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsInFlight", wireType)
+			}
+			m.ReadsInFlight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadsInFlight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1619,6 +1656,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadCredit", wireType)
+			}
+			m.ReadCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadCredit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2868,6 +2924,25 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Relay = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsInFlight", wireType)
+			}
+			m.ReadsInFlight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadsInFlight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3098,6 +3173,25 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Credit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadCredit", wireType)
+			}
+			m.ReadCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadCredit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -17,6 +17,24 @@ import (
 
 // serve times "backup serve" on the chain, and compares what it gives with the record.
 func (h *heavy) serve(ctx context.Context, at waybill.Timestamp) error {
+	return h.withServer(ctx, at, func(db *waybill.DB) error {
+		if err := h.askServer(ctx, db, at); err != nil {
+			return err
+		}
+		began := time.Now()
+		sum, err := db.Fingerprint(ctx, waybill.Span{})
+		if err != nil {
+			return err
+		}
+		took := time.Since(began).Seconds()
+		size, err := h.history.check(ctx, nil, at, "", sum)
+		fmt.Printf("%-16s %7.2f s  exact: %d MB, %.0f a second; %s\n", "scan of all", took, size/1e6, float64(size)/1e6/took, h.storage.tally())
+		return err
+	})
+}
+
+// withServer times the start of a server of the chain.
+func (h *heavy) withServer(ctx context.Context, at waybill.Timestamp, use func(*waybill.DB) error) error {
 	h.storage.bypassed.Store(false)
 	defer h.storage.bypassed.Store(true)
 	ctx, stop := context.WithCancel(ctx)
@@ -41,18 +59,7 @@ func (h *heavy) serve(ctx context.Context, at waybill.Timestamp) error {
 	}
 	defer db.Close()
 	fmt.Printf("%-16s %7.2f s  %s\n", "serving", time.Since(began).Seconds(), h.storage.tally())
-	if err := h.askServer(ctx, db, at); err != nil {
-		return err
-	}
-	began = time.Now()
-	sum, err := db.Fingerprint(ctx, waybill.Span{})
-	if err != nil {
-		return err
-	}
-	took := time.Since(began).Seconds()
-	size, err := h.history.check(ctx, nil, at, "", sum)
-	fmt.Printf("%-16s %7.2f s  exact: %d MB, %.0f a second; %s\n", "scan of all", took, size/1e6, float64(size)/1e6/took, h.storage.tally())
-	return err
+	return use(db)
 }
 
 // askServer reads rows of random shipments one after another. Few of them share a block with an earlier one.
@@ -83,18 +90,32 @@ func (h *heavy) askServer(ctx context.Context, db *waybill.DB, at waybill.Timest
 		rows []liveRow
 		read func(key []byte) ([]byte, error)
 	}{{"cold get", gotten, get}, {"get again", gotten, get}, {"cold scan of 10", draw(), scan}} {
-		var times []time.Duration
-		for _, r := range kind.rows {
-			key, began := appendKey(nil, r.shipment, r.slot), time.Now()
-			value, err := kind.read(key)
-			if err != nil || !bytes.Equal(value, ledger.appendValue(nil, r.shipment, r.slot, r.version)) {
+		if err := h.timeReads(kind.name, asked, func(i int) error {
+			r := kind.rows[i]
+			key := appendKey(nil, r.shipment, r.slot)
+			if value, err := kind.read(key); err != nil || !bytes.Equal(value, ledger.appendValue(nil, r.shipment, r.slot, r.version)) {
 				return errors.Join(fmt.Errorf("the server is wrong at the key %q", key), err)
 			}
-			times = append(times, time.Since(began).Round(100*time.Microsecond))
+			return nil
+		}); err != nil {
+			return err
 		}
-		first := times[0]
-		slices.Sort(times)
-		fmt.Printf("%-16s first %v, median %v, worst %v of %d; %s\n", kind.name, first, times[asked/2], times[asked-1], asked, h.storage.tally())
 	}
+	return nil
+}
+
+// timeReads makes some reads one after another.
+func (h *heavy) timeReads(name string, count int, read func(i int) error) error {
+	var times []time.Duration
+	for i := range count {
+		began := time.Now()
+		if err := read(i); err != nil {
+			return err
+		}
+		times = append(times, time.Since(began).Round(100*time.Microsecond))
+	}
+	first := times[0]
+	slices.Sort(times)
+	fmt.Printf("%-16s first %v, median %v, worst %v of %d; %s\n", name, first, times[count/2], times[count-1], count, h.storage.tally())
 	return nil
 }

@@ -28,5 +28,5 @@ The check goes by positions, as for learners. A crash could once cost those that
 **Cost.** A cluster of one whose list names a node that is yet to come no longer serves after a restart until that node answers or is taken off the list. After `recover`, a range with one
 replica waits for all survivors. With nobody silent a restart takes no longer, since the node already waits 1.8 s for its old promises to lapse.
 
-**Tests.** `TestCopyFromBeforeTheClusterGrewServesNothingOld`, `TestCopyThatKnowsAnotherMemberServesNothingOld`, and those in `internal/node/server/inquiry_test.go`.
+**Tests.** `TestCopyFromBeforeTheClusterGrewServesNothingOld`, `TestCopyThatKnowsAnotherMemberServesNothingOld`, and those in `internal/node/startup/inquiry_test.go`.
 `TestCopyOfALoneNodeThatIsPutBackWithItsFlagsServesNothingOld` is expected to fail.

@@ -7,6 +7,6 @@ A standby's range refused that question as `read_only`, and the step that closes
 
 **Fix.** A standby's range answers for an attempt, and bars it. Attempts are always the cluster's own. The stuck stores went on with this fix.
 
-**Seen beside it, and not changed.** After such a restart, and until the rejoin has given up its imports, nodes log that those are "neither whole nor absent". The rejoin removes all their rows.
+**Seen beside it:** [bug 3160](3160-rejoin-taken-for-a-loss.md).
 
 **Test.** `TestStandbyDecidesAPartThatARefusedWriteHasLeft`.

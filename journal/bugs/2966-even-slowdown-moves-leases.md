@@ -8,3 +8,6 @@
 
 **Test.** `TestSuddenEvenSlowdownMovesNoLease` adds 100 ms to links of 1 ms and makes syncs take 300 ms, under 100 commits a second, up to 20 times. Each of ten seeds moved leases within five slowdowns, and 10 of their 20 slowdowns did.
 With `quick_failover` off, ten moved none. Nor did thirty in an idle cluster without levelling.
+
+**Considered, and not built.** A follower could hail the other follower too, and give the holder several times that round trip. Against delays as uneven as the test's, that needs a factor of about six.
+A busy store's round trips reach 20 ms in a failover, so each real one under load would then begin later, to spare a rare one that only costs time.

@@ -162,3 +162,71 @@ This reader wrote none of them. It ran the first and the last five times each, a
 `NodeWhoseReadsHangIsReported` was outdated by hedged reads: it required that `status` name the disk as soon as the get returned, but a follower now answers long before the 4 s that make [a hung read](269-reads-that-hang.md) a fault.
 The replacement is as strict with `hedged_reads` off, where it keeps every assertion and limit.
 With the default, on, `NodeWhoseReadsHangIsReportedThoughHedgesHideIt` still requires that the get reach the disk and succeed and that the fault be named in the end, but not that `status` show anything at once.
+
+## With five voters unasked, and planted bugs that share builds
+
+Another model, which wrote none of these changes, read every changed line of the existing tests, their rigs and `.ci` since 901ef8be.
+It ran only the tests that it mended, and three planted bugs. The other verdicts are from reading.
+
+### Weaker without need, and mended
+
+| Test | What had happened | Now |
+|---|---|---|
+| `AbortOutlastsAllDisksBeingPutBack`, and the two beside a spare | They had one or three voters, so no abort was undone by disks under the new default | Each also has five. Those pass, and the scene of five alone catches the planted bug of a spare |
+| `AbortIsLeftForTheLastReleaseUntilTheUpgradeIsFinished` | Abort markers had come back for [bug 2304](2304-abort-lost-on-the-way-back.md), but the tests that went with them had not | It has slow storage and a URL's first backup again. **The latter failed: [bug 3181](3181-abort-during-a-first-backup.md).** `StorageThatHangsFailsNoAbortDuringAnUpgrade` has storage that hangs |
+
+### Weaker, by a decision
+
+| What | Verdict |
+|---|---|
+| About 70 tests set `Limits.ThreeVoters` | They keep their scenes and assertions, but no longer have the default of five nodes without zones. That is met by the seeds with five such nodes, the fault suite, the slips, `RecoveryAmidSplitsMergesAndMoves` and the two recoveries under load. **Thin:** the scenes that cut off a part of the cluster before `recover`, or place replicas by hand before a loss, nearly all have three voters. Old disks among five are also in the stores' `five_test.go` and the seeds from 5,000,001 |
+| Scenes of five or more nodes that did not set it | Their text is the same, but the tables now outlast two nodes. So `CutOffPairGivesNoTimeFromWrongClocks` cannot have a pair with most of the tables. `NowCoversCommitsOfAPairThatWasAloneWithWrongClocks` still has one, and `CrashBesideADeadZoneNeedsNoOperator` keeps three voters under a seal |
+| `OnlyIndependentCallersAreHeldForACrowd` sends 50,000 independent calls, not 5,000, and gives callers that wait 300 ms, not 150 rounds | **Weaker at the start.** The bounds are the same, but a trial without holds no longer weighs, and the rule may take longer to settle. A case and an assertion were added |
+| `TransactionLeavesAFrozenNodeSoon` has a node timeout of 5 s, not 2 | Sound for its bug: waiting that out still fails. It lost the mark of a known issue, and has all languages. It allows nine tenths of the timeout, so it does not show the fifth that clients wait |
+| `HastyTrial…` | Its code is gone. `holds_test.go` has the same shares for the rule that replaced it, but 2% of the time in holds for callers that wait, where it had 0.5% |
+| Seven more tests are left out of `-short` | Sound. CI runs without it |
+
+### As strict
+
+| Tests | Why |
+|---|---|
+| Planted bugs that [share builds](../decisions/ci.md#planted-bugs-share-their-builds) | Each has the same edited function, and a catch is judged as before. The choice reaches the processes that tests start. A switch that did not work would show as a miss. Only one bug's test is checked to pass in such a build with its bug off |
+| `CommitThatNeverHadCreditAppliedNothing` | Gets no longer use the credit of writes, so commits use it up. The assertions are the same |
+| `lateReads` of the thin clients | Its node timeout is five times as long, since clients now leave after a fifth. Only a hedge still answers in time |
+| `OnlyABusyNodeWithManyRoutersAsksForGaps`, `ABatchsMissesStartTogether…`, `WhichCallersLeaveGaps`, `HoldEndsOnceABatchIsAsLargeAsTheLast` | The new rules, as exactly as the old |
+| Admission's model | It now tells the regulator how idle its node is, by the calls that it has served. No load or limit changed |
+| `ScanWhosePageIsCutJustBeforeARestore…` | A node's pages now grow while it is idle, so the scene waits for their full size. A second test has a cut that needs no such wait. Both planted bugs were run, and both tests catch the node's |
+| `EntriesThatALostNodeKeptAreDerivedAgain`, which is new | Its scratch files open in 100 ms, not 20, since a phase had passed between two reports of progress and the crash never came. The crashes and assertions are the same |
+| Three that lost the mark of a known issue: slow commits beside gets, loops that stand still, Arrow's lists | The same limits, and two have more assertions |
+
+The limit on a terabyte's indexes, the release archive's test, a rejoin under power cuts and CI's slips became stricter.
+One new test has the mark of a known issue: `CountsOfHighPriorityOutrunThoseOfLow`.
+
+### The 38 tests of `7f87533c` whose names are gone
+
+Each was traced to the commit that removed it. Most replacements were matched by that commit and their names. Those in `otherrun_test.go` and `lostabort_test.go` were read whole.
+
+| Gone | What covers it now |
+|---|---|
+| `AbortDuringAURLsFirstBackup…`, `AbortIsWithTheBackupOnce…`, `AbortIsRecorded…ThoughItsStorageHangs` | This release needs no marker: `AbortOutlastsAllDisksBeingPutBack`. The markers for the last release had lost these cases, which are mended above |
+| `AbortReachesABackupThatRefusedItAtFirst`, `AbortSucceedsOnlyOnceTheBackupHasIt`, `NodeOfAnEarlierReleaseConfirmsNoAbort` | **Nothing, and their code is gone.** A marker is neither confirmed nor tried again. That matters only to the old program on old disks, as [2304](2304-abort-lost-on-the-way-back.md) says |
+| `AbortOutlastsTheLinksThatListIt`, `ReleaseOfAURLForgetsNoAbort`, `ReleaseOfAnUnreadableURLForgetsNoAbort` | `AbortOutlastsAllDisksBeingPutBack`, with no backup and with one that is released unread. The last of the three was a known issue |
+| `HeldImportAwaitsTheBackup…`, `ImportThatWaitsForABackup…`, `RevivedDecisionWaitsForABackup…` | Nothing waits for a backup: `HeldImportAndPurgeFailByThemselvesInAnotherRun`, `RevivedDecisionFailsThoughNoBackupCanBeRead` |
+| `HeldImportSurvivesARestartOfEveryNode` | That promise was [given up](../decisions/imports-in-one-run.md). `HeldImportSurvivesARestartOfEveryNodeInTurn` has the rest |
+| `RulingsAreThoseOfTheLastRelease…`, `SlowClockNeverMakesAStartSeemEarlier` | `Rulings`, `SlowAnswerMovesAVotersStartNeitherWay` |
+| `OldPrimaryTakesNoWritesAfterAPromotion`, `ChainOfSomeKeys…`, `RepeatOfAnothersCommit…` | Known issues that were fixed: `PrimaryThatWasPausedTakesNoWriteAfterATakeover`, `ChainThatMayCrossAPromotionIsReadOnlyOnItsReadersWord`, `CertificateSaysWhoseIDsALimitedCallerHas` |
+| `FirstPrefixes…`, `LostPrefixes…`, `LargeRevertWaitsForTheUpgrade`, `WhichCertificatesTheLastReleaseRefuses`, `OrderWithANewField…` | No node works beside protocol 5 now. The gate of protocol 7 has `OrderOfTheNewVersionIsRefusedUntilTheUpgradeIsFinished` |
+| `IdleOwnIDsOfProtocol4…`, and two of `RecoveryRisksNoRepeat…` | `IdleOwnIDsOfAnOlderStoreCostAWholeRecoveryNothing`, `RecoveryOfAnOlderStoreRisksNoRepeat`, `RecoveryRisksNoRepeatForADayAfterTheUpgradeToProtocol5` |
+| `ClockThatWasAheadAtTheStart…`, `LongOutageOutlastsALoopOfCrashes`, `ScanOutlastsAPowerCut…` | Uptimes are gone: `BareTimeFromAfterACopyOfAllDisksIsRefused`, `ScanOutlastsARestartOfEachNodeButNoStopOfAll` |
+| `PipeWhoseProducer…`, `RecipeForPipes…`, `UnheldPipe…` | `PipeIsImportedOnlyIfItsEndIsProvenOrTrusted`, `CommandIsImportedOnlyIfItSucceeds`, `ProducerThatDiesBetweenLinesCommitsNothing` |
+| `ImportsPointDownTheArchitecturesTable` | `ImportsPointDownTheGuidesTable` |
+| `ANodeOfATerabyte…`, `ArchitectureHasEveryRule…`, `IndexFollowsRacingMoves`, `PacerHoldsOnlyAfterACrowd`, `RunbookPlannedSwitch` | The earlier sections have these |
+
+### Four late changes, read by another and not run
+
+| Test | Verdict |
+|---|---|
+| `StatusNamesARecoveredRangeThatAwaitsItsIndex` | As strict: every assertion is the same. The entries now lose their majority before the recovery begins, so no node can end the wait. A holder that alone is cut off from them is no longer staged |
+| TypeScript's `a node that uses up a call's time is left…` | As strict: the same calls, time and assertions. Its node timeout is 25 s, so that a fifth is the 5 s that it had, and the first call still runs out. A new test shows the earlier leaving |
+| `otherrun_test.go` since `85070b91` | Every scene and assertion is kept, and three tests also run among five voters. The two with a spare no longer force three voters. They wait for the number, and still assert that the spare has no replica |
+| `wayback_test.go` since `85070b91` | The old scene is the case "after a backup", with the same assertions. Two cases and a test of storage that hangs are new |

@@ -104,6 +104,36 @@ Commits a second in the simulator, [as here](retries-by-hand.md#what-each-change
 | The same, and every second one adds | 4,583 | 9,173 | |
 | One hot key, and one of three counters | 733 | 753 | 11,500 |
 
+## What a far counter still costs
+
+With 256 callers, a counter in another range was 28% slower than at `c0f6c2cb`, and one-shot adds 16%. The simulator, where CPU is free, showed no loss in either: 61,000 against 49,000 commits a second, and 175,000 against 165,000. So both are CPU. Profiles found two wastes.
+
+| Change | Share of a node's CPU before |
+|---|---|
+| A new part was compared in full with each of the chain's, since one anchor has one slot. Parts of one anchor that only add now pass at a glance | 17% at the counter's holder |
+| Each urgent prepare, and each answer, was a packet. Those of a burst now share a parcel, which leaves once the waiting tasks have run | 10 and 13% at the two holders |
+
+Commits a second on an idle 32-core AMD EPYC machine, in five runs of 1.5 s in turn. The last three rows have the first change. The host took 48 core-seconds from their last round.
+
+| | One handle | 16 handles | `transfer`, 64 callers |
+|---|---|---|---|
+| `c0f6c2cb` | 9,329; 8,075; 11,683; 7,887; 8,740 | 9,861; 8,643; 10,189; 10,447; 9,021 | |
+| A packet each | 8,242; 7,721; 7,786; 6,392; 5,258 | 9,639; 8,455; 8,601; 7,949; 4,143 | 7,595; 6,530; 7,509; 6,242; 6,043 |
+| The first of a burst at once, and the rest together | 7,857; 8,007; 8,839; 7,083; 6,583 | 10,323; 8,715; 10,014; 8,211; 7,713 | 6,781; 6,231; 6,343; 5,939; 1,607 |
+| **All together** | 7,265; 8,226; 10,137; 6,920; 7,940 | 9,054; 8,805; 11,729; 7,713; 9,822 | 7,635; 7,666; 6,639; 6,139; 7,093 |
+
+The chosen row is 9 and 8% below `c0f6c2cb` by the medians. Its lead over the other two is within the noise, so the profile decided. The first change was not timed against its absence there.
+
+The nodes' CPU for a commit, in µs, on four crowded cores. The last column has other work on requests too.
+
+| | `c0f6c2cb` | Before | After |
+|---|---|---|---|
+| A far counter | 209; 221; 246 | 311; 287; 320 | 270; 263; 276 |
+| One-shot adds | 44; 30; 29 | 37; 38; 38 | 33; 34; 36 |
+
+A far counter's holder is also told of each commit's timestamp before the caller is (X17). That third request is probably much of the rest, but was not timed alone.
+One-shot adds use neither change. On the idle machine they made 52,700 a second by the median of 15 runs (39,700 to 62,700), against 64,300 (53,700 to 71,000). Their profile is flat, and we found no one cause.
+
 ## What is left
 
 Transactions that add to different counters still cost their key a round of prepares, since no one commit shows that all have room.

@@ -27,7 +27,7 @@ Lookups are refused, since a backup holds no index entries. Scanning the index's
 | Change | Gain |
 |---|---|
 | Ask all links at once | One round. It costs about 270 requests of 16 KiB on the chain of 2.9 GB |
-| Read the upper indexes ahead, and keep indexes decoded | A request for each level that is not in memory. On that chain they all fit, and a get takes one round trip. At 40 TB it takes three, by arithmetic |
+| Read the upper indexes ahead, and keep indexes decoded | A request for each level that is not in memory. On that chain they all fit, and a get takes one round trip. At 40 TB it takes [three](#growth-with-size) |
 | Keep the hashes of each block's keys, and the block only if it had the key | A repeated get makes no request. While all blocks were kept, 30 cold gets pushed the first out again |
 | A filter in each link's index | Not built. It would save half the requests and no round trip, since the full backup's block must be read anyway. It would not help the chains that exist |
 
@@ -35,6 +35,21 @@ Lookups are refused, since a backup holds no index entries. Scanning the index's
 
 Links hold versions in ascending order only, and opening 170 of them costs a block of each. So a scan reads *windows*: it picks a bound from the indexes' weights, merges up to there,
 and keeps the rows for its next pages. A reverse scan turns each window round. Keeping a merge open between pages would be faster, but would serve only one direction and hold 32 MiB for each idle scan.
+
+## Growth with size
+
+`bench widechain` writes chains of 170 links with the trees of up to 60,000 ranges. They are hollow: all manifests and upper indexes are stored, but of the lowest indexes and the blocks only those on the way to 30 random rows.
+The real command serves them from storage that takes 30 ms, and each answer is checked. This is one run, on four cores of a busy machine.
+
+| Ranges | Stands for | Until it serves, s | A first get, ms: median and worst | Requests for each |
+|---|---|---|---|---|
+| 60 | 40 GB | 0.38 | 88, 130 | 308 |
+| 600 | 400 GB | 0.36 | 91, 152 | 377 |
+| 6,000 | 4 TB | 0.35 | 131, 180 | 466 |
+| 60,000 | 40 TB | 0.37 | 139, 246 | 524 |
+
+The start does not grow, since a manifest has at most 128 references. A get takes two round trips from 40 GB on, and three from a few terabytes on, where it misses its 100 ms.
+To save the third at 40 TB, the server would have to keep 12 million references, which is over a gigabyte to read at each start. That was not built. A run that shared its cores with two other measurements took up to 0.9 s to serve, and had medians of 210 to 430 ms.
 
 ## What stands in the way
 

@@ -41,7 +41,7 @@ What went wrong on the way:
 
 ## What stands in the way
 
-- The level is cut only once the node is loaded, which is at 3 ms for a batch. So a neighbour's p99 can rise to about 5 ms, and does not stay within 1.5 times that of an idle node.
+- The level is cut only once the node is loaded, which is at 3 ms for a batch. So a neighbour's p99 can rise to about 5 ms, and does not stay within 1.5 times that of an idle node. A name of low priority [now gives way sooner](idle-cores.md).
 - A node judges by its own load, and knows only the names that call it. A call over HTTP, gRPC or the stream that goes on to another holder has no name there, so its priority does nothing for that holder. It would have to travel with the request.
 - Without any rule, credit is still shared by sender. Sharing by name would be the better default, once its cost on the request path is known.
 - All row operations weigh the same, although a write costs far more than a cached get.

@@ -76,10 +76,32 @@ A test that fails in some orders now fails for some commits, and then every time
 In one day they showed [a holder that was blamed for its followers' full disks, and two stalls at a cut](cut-and-return.md), and a test that hedged reads had made fail in two runs of five.
 That last failure gave the same closing number in another directory, with another environment and other cores. `-v` changed it.
 
-Planted bugs are now the largest cost: about 430 take 17 minutes beside the other stages, mostly to compile.
+## Planted bugs share their builds
+
+About 430 planted bugs took 17 minutes beside the other stages, mostly to compile: an edit in `ranges` rebuilds all that imports it, and links a program.
+
+| Option | Verdict |
+|---|---|
+| Plant only the bugs near a change | Not built. A test is as often weakened by a change far from its bug |
+| Both bodies in one function, under an `if` | Not built. A `:=` in the inner block would hide a named result, and labels would clash |
+| An edited copy of the function, to which the original passes its calls while a variable of the environment names that bug | Chosen. 438 of 443 bugs fit, and each package's tests are built once. The other five are built as before |
+
+All 443 were caught in 2.5 minutes and 27 of CPU, on a machine with a load of 50.
+The risk is a test that fails in such a build for another reason, and so seems to catch its bug. With no bug chosen, all the named tests passed in those builds, in one run. `TestBugThatIsNotChosenHasNoEffect` keeps one such case.
 
 ## Two cores
 
 The simulator's scenes need more than the ten minutes that `go test` gives a package, and no package can change that limit. Skipping scenes near the
 deadline would have passed with fewer tests. So on under four cores, `test/sim/parts` spreads them over four packages.
 `-short` now leaves out whole clusters, and the tests of over a second in the ten slowest packages. Linking is most of what is left.
+
+These ran on two cores of a virtual machine whose other 30 were busy.
+
+| Commit | `demo`, with its build | `go test -short ./...`, once compiled | `go test ./...` |
+|---|---|---|---|
+| `28e4f37b` | Passed, in 4 minutes | 206 s, against an aim of 120. The tests' own times add up to 167 s, two packages at a time | Passed, in 36 minutes |
+| `85070b91` | Passed | Not timed | **Three tests failed,** in 41 minutes |
+
+- The scene of [bug 3061](../bugs/3061-status-beside-a-withheld-range.md) was staged wrongly, and is mended.
+- `TestWideTransactionsOfASlowClusterNeedFewAttempts` counted 125 attempts where it allows 119. It passes in the order that CI runs. Not traced.
+- The test of three times the load collapsed, with a fifth of the capacity that those cores have alone. By itself on two cores, it then failed two runs of six, and none of six at `901ef8be`. Whether the credit of reads made that worse is not known.

@@ -60,3 +60,20 @@ The largest kind is the copies of a table on its way through the log.
 
 The chain's time is now its CPU: 35 core-seconds on 12 cores, after 1 s of planning and first requests. The full backup keeps five cores busy, and more in flight hardly helps it, so it probably waits for the one disk, at 1.6 GB/s.
 The fixed second counts for less at 20 GB, which was not run.
+
+## The copies were not the cost
+
+A profile with the kernel's frames, on busy cores, put a third of both restores in touching memory for the first time: the heap's growth to about 1 GB on each node, and the page cache for the tables.
+Each copy of the tables within warm memory was under 1%. So the guess above, that those copies are the largest kind, was wrong. The heap grows only once, so a far larger restore should cost less for each byte.
+
+These are MB for each core-second, three times in turn on idle cores, from `bench heavychain --rows 15000000 --links 7 --churn 0.1`. They were checked by their fingerprints, and not row by row.
+
+| Change | The full backup | That light chain |
+|---|---|---|
+| `901ef8be` | 92, 88, 91 | 75, 66, 70 |
+| The command is encoded around its table, and blocks of 8 MiB are used again. They were not timed apart. Kept, since it also takes a copy of each table off the range's loop | 100, 91, 95 | 67, 66, 68 |
+| With that, side files past the page cache, as in [the earlier trial](sheets.md#what-each-change-gained). Not kept | 102, 86, 99 | 73, 64, 65 |
+
+So the full backup gained about 4%, and the chain nothing. On the busy machine the direct writes had saved a sixth of the chain's CPU, and fetches in pieces of 512 KiB nothing. Raft still clones each table when it is proposed.
+
+**The aims of 120, 60 and 1.2 times are missed, and 20 GB has still not been run.** Building 170 links of 2.9 GB took over 100 s on 32 cores, so that chain would take a quarter of an hour or more.

@@ -100,7 +100,7 @@ We had expected one call for a batch to be the gain. It is the page cache that c
 the recent brief reads have missed it. One miss in 16 still goes through it, so that it gets the hot blocks, which scans need.
 
 - **Linux's older asynchronous I/O does it, not io_uring.** Containers' default filter of system calls, which our chart asks for, bars io_uring. And io_uring ends a transfer on the thread that began it, which Go may have put to sleep.
-- **No caller changed.** A brief read queues its transfer, and the first second try of any request starts them all. The blocks stay in a ring of 8 MiB, since a request that needs two begins again with the first.
+- **No caller changed.** A brief read queues its transfer, and the first second try of any request started them all. [A worker now does](cold-filters.md#what-each-change-gained). The blocks stay in a ring of 8 MiB, since a request that needs two begins again with the first.
 - **Any failure falls back** to the ordinary read, which finds damage, and is all that simulated disks and other systems run.
 
 Three nodes of 0.28 GB with 3 MiB of cache served the quiet ledger at 30,000 requests a second, from two handles with gaps of 3 ms, with `--cold --disk-delay 1ms`. Direct reads were on in every other 200 ms. The machine's load average was 88 and 125, so there is no figure for latency.
@@ -127,8 +127,7 @@ That number was taken for a crowded disk, so brief reads started no transfers, a
 - The misses of a batch go to one worker. It waits for the last of them, and then tries the others briefly. On simulated time, 8,400 reads took 1,900 waits in place of 8,373.
 - Locking reads that miss [wait there too](credit-on-a-fleet.md#on-the-fleet). Behind a disk that stalls for 0.3 s, a cached row had waited for 243 ms.
 
-**The main job has not been run at machine size on that disk since.** So neither its rate, nor its latency, nor its cost beside the warm figure is known. Before these changes, four single runs at 90,000 to 210,000 requests a second all fell behind,
-three of them while the host took 2 to 4 cores. The command was that of machine size, with `--node-cache 6MiB --cold --disk-delay 1ms`. So small a store has small blocks, whose indexes do not fit: at a quarter of that size, a lookup read 0.6 of their pages.
+Before these changes, four single runs at 90,000 to 210,000 requests a second all fell behind, three of them while the host took 2 to 4 cores. It still did afterwards, [because its filters did not fit](cold-filters.md).
 
 ## Jobs get the reads that clients leave
 

@@ -59,10 +59,10 @@ Sound nodes learned a time of 12 to 19 ms, and kept a credit of 350 to 3,000 wit
 | *Three processes on this machine would show it* | They were short of cores for real. Their trace did show the tolerance falling from 800 ms to 20 at single late timers, with nobody held back |
 | A target of 50 ms | Under real overload every transaction would then miss its limit |
 | Learning the time with no bound | It follows a queue that grows slowly, and credit is never cut |
-| A window for reads, apart from that for commits | Not built. It would spare the reads, but transactions would still have queued. It needs a new field, and old clients would gain nothing |
+| A window for reads, apart from that for commits | [Built later](credit-for-reads.md). It would spare the reads, but transactions would still have queued. It needs a new field, and old clients would gain nothing |
 
 **The price.** A node that is really short of cores cuts its credit about a second later, and its cuts overshoot and are undone. One whose load crept up settles at commits of 60 ms in place of 20.
 `test/overload`, at three times the capacity, ran once on each of 14 shared machines. Under the old rule 20, 25 and 46% of the prompt transactions were also timely, and under the new 0, 4, 5 and 11%.
 As many were prompt: 50 to 74 for each 100 calls of capacity before, and 57 to 82 after. Neither leaving out the first change nor never undoing a starved node's cut mended that: they gave 3 to 7%.
 
-**What stands in the way.** While commits take over 60 ms and a backlog stands, cuts are still tried every few seconds, and cost a sixth of the throughput. Reads share that loss.
+**What stands in the way.** While commits take over 60 ms and a backlog stands, cuts are still tried every few seconds, and cost a sixth of the throughput.

@@ -56,7 +56,7 @@ A busy range's handoff is now urgent from its start, so that its two votes sync 
 | Now | 0.01 | 46,177 | **8.8** / 18 / 115 | **35** / 91 / 212 | 8.6; 32 |
 
 **The limits held in two runs, where the target is three.** The second run's reads had a p99 of 492 ms in the second before the cut, at about the end of the import that commits. That was not traced.
-Nor were its call of 1 s in the cut's second, and the first run's calls of 0.5 s.
+Nor were its call of 1 s in the cut's second, and the first run's calls of 0.5 s. Such calls were later found to be [bug 3020](../bugs/3020-false-alarms-used-up-inquiries.md), and [nine more runs](../measurements/permits-and-hedges.md#later-runs) followed.
 
 ## Stores that are half there
 
@@ -66,10 +66,14 @@ Simulated time, until a write succeeds.
 |---|---|---|---|
 | The holder can send but not receive | 2 s | Under 0.25 s | It says so in its notes, and followers then neither hear nor permit it |
 | Its disk stalls | 2 s | Under 0.3 s | It steps down once the followers have had an entry for 150 ms, unless their disks are often slow too |
+| A loop makes no step, as when its engine has no room | As long as that lasts | Under 0.5 s | After 250 ms it says the same as a deaf one, and sends callers away |
 | One client cannot reach it | 0.4 s | 0.1 s | After 80 ms the client asks it through another node. One that is merely behind does not answer that either |
 | The only other voter takes 100 ms for each message ([2401](../bugs/2401-quick-store-floods-a-starved-voter.md)) | No end | 2 minutes for 150 ranges | Repeats wait out the voter's backlog, and there are two turns to campaign in place of 32 |
 
 A deaf holder could have stepped down by itself, with no new field. But it cannot tell its deafness from two frozen followers, of which one may be in doubt and unable to elect.
+
+A stuck holder gives up its reads too, so it asks to be replaced only if all its peers are there and none has a backlog of 125 ms. It goes by the time since a loop's last step, and not by its backlog.
+All stores of a starved cluster have a backlog, and a slow store that is a range's only other voter must not count as silent. A caller whose commit is already there needs an inquiry to leave, which may take a second.
 
 ## Wrong guesses
 
@@ -81,6 +85,5 @@ A deaf holder could have stepped down by itself, with no new field. But it canno
 
 - **The calm seconds alone have a p99 of 8.6 to 9.7 ms,** so a little theft by the host breaks the limit. By estimate, most of their slow reads meet a handoff: 2,000 a second do, and one takes 8 ms.
 - Followers still read for hedges on their loops, which is most of the loops' 50 to 80 ms at a cut.
-- A holder whose loops stand still answers hails, and keeps its writes waiting. Its backlog could count as silence, but all stores of a starved cluster have one.
 - A node votes only 1.8 s after its restart. It could sooner for a holder that has vouched for it, but that holder may still rest on a permit of the earlier run.
-- A thin client's transaction waits out `node_timeout` if its own node is silent.
+- A thin client's transaction [waits for a second](../bugs/2967-thin-transaction-at-a-frozen-node.md) if its own node is silent.

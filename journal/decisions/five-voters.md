@@ -37,15 +37,36 @@ Nine processes shared two cores of a crowded machine with their client, under `w
 
 That is 11% more, at a rate so low that much of it is fixed cost, and with mostly reads. The host took up to two of the machine's 32 cores meanwhile. Each run of five then lost two random nodes to SIGKILL, with no failed request and no wrong answer.
 
+Later, six processes on four crowded cores took `workload ledger --quiet --shipments 20000 --rate 10000 --duration 10s`, with their stores in memory. In turn, the nodes used 13.5, 15.1 and 16.4 s of CPU with three voters for users' keys, and 15.3, 20.4 and 18.6 s with five.
+
+`go test ./test/slips -run FiveVoters -deaths N` kills real processes under 240 calls a second. Each call writes two ranges and reads one back, half of them under own IDs, and may take 5 s. The nodes stay away for 6 s. On four crowded cores, one run each:
+
+| Killed at once | Rounds | Calls | Failed, or lost | p99 | Longest |
+|---|---|---|---|---|---|
+| Each pair of nine nodes, in three zones | 36 | 98,207 | 0 | 121 ms | 1.0 s |
+| A zone and another node, of ten in five zones | 12 of the 40 | 29,961 | 0 | 85 ms | 1.1 s |
+
 In simulated time, each of the 36 pairs of nine nodes died in turn under 300 transactions a second. None failed. Before polls were withdrawn, a pair's longest took from 23 ms to 1.6 s.
 
 Just over 1,000 seeds from 5,000,001 on passed, and none failed. The first 600 ran before polls were withdrawn. A seed took 12 to 14 s of CPU.
 
+## Five by default
+
+The tables and own IDs get five voters unasked wherever no two of those need share a zone: among five named zones, or five nodes that name none.
+
+| Nodes | Five would gain | They would cost | Default |
+|---|---|---|---|
+| In five zones or more, or in none | Any two nodes may be down | `recover` needs two of the tables' replicas if half of the members are lost. So one survivor of five nodes is too few, where three in five would have done. Any two are enough, where nine pairs in ten were | Five |
+| In three or four zones | The same | If a zone is down and another node crashes and returns, three voters go on under a seal. Five wait for an operator (`TestCrashBesideALostZoneMakesFiveVotersWaitForAnOperator`), and so would every write under an own ID, against P9 | Three |
+| In one or two | The same | They share too much to be called independent, and were not tested | Three |
+
+So the commonest large cluster, in three zones, still has three. Its operator can choose the other risk, since five replicas of any span give the cluster's own ranges five. Only a seal for five voters would remove the choice.
+
+With no zones, 52 scenes and 19 other tests failed at first. All but a few place three replicas of each range by hand, and the rest need two nodes to be a majority of the tables.
+They now set `Limits.ThreeVoters`, and test what they did before, which is still the rule in three zones. The seeds, the slips and the runbook's tests run with the default.
+
 ## Not built
 
-- **Five by default for the tables and own IDs, in fewer than five named zones.** Among five they have it. In three or four it has a price: if one zone is down and another node crashes and returns, three voters go on under a seal,
-  and five wait for an operator (`TestCrashBesideALostZoneMakesFiveVotersWaitForAnOperator`). By default that would stop writes under own IDs.
-  With no zones it would break no promise, and is one condition in `balance.VotersOf`. The default seeds pass with it, but 27 scenes of `test/sim` and one test of `node/server` fail, most of them while they place three replicas by hand.
 - Elections and handoffs of five go through etcd's Raft, and so does all replication while two followers are away.
 - The check of room knows only whether all keys have five. For a span it counts three copies, and refuses no `replicas set`.
 - `lease_zones` moves no replica, and an election does not prefer those zones: the lease goes back afterwards.

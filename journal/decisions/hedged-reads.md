@@ -139,6 +139,6 @@ The search missed the lack of H6 at first too. A follower's question carries its
 
 ## Not built
 
-- The thin clients' reads of several keys first take a time from the holders, so they wait for a failover. Their transactions wait for the node timeout if their own node is the silent one.
+- The thin clients' reads of several keys first take a time from the holders, so they wait for a failover. Their transactions wait for a second if their own node is the silent one.
 - An entry that only one follower has, and a part, leave the read to the holder.
 - A follower could answer a read of the past without asking anyone, but it might have missed a recovery's new era.

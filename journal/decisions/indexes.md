@@ -30,7 +30,7 @@ The design was written first, and a second reader amended it in 16 places. The c
 |---|---|---|
 | Gossip spreads the definitions | A holder's refusal carries the definition, and the node remembers it | The refusal was needed anyway. It costs each node one more try for each index after a start |
 | The backfill is an import of a held snapshot | Blind puts in ordinary transactions, from any snapshots after the marks | A row without an entry has not changed since the marks. So no history is held, and a checkpoint is one key |
-| An import sorts its entries with its rows | Each writer sorts lots of 16 MiB, and stages them under the import's ID | Imports, reverts and restores all pass through that writer, so none of them changed. The lots overlap, and the ranges merge them |
+| An import sorts its entries with its rows | Each writer sorts lots of 16 MiB, and stages them under the import's ID | Imports, reverts and restores all pass through that writer, so none of them changed. The lots overlap, and the ranges merge them. Imports of files [no longer do so](#an-imports-entries) |
 | Nodes encrypt the place to go on from | A page is empty only at the end, so that place is the entry of a row that the caller has got | No key to manage. A caller that may read few of the rows can run out of time, though |
 | A sweeper follows the prefix's feed | Lookups report what they meet. Each node also looks at 256 of its entries every 5 s, and goes on while an eighth are stale | It needs no cursor and no history, and also finds what skipped rows and purges leave |
 | Backups hold entries, in a new format | They hold definitions. A restore of all keys fills the indexes after its commit | The rows come back at full speed, and no restore can bring an aborted import's entry |
@@ -63,9 +63,48 @@ So a span of entries says by itself whose rows it tells of, and the check of a c
 
 The model found no wrong answer in the first build.
 
+## An import's entries
+
+The first import into an empty index took [three times as long](../measurements/features-timed.md#indexes) as one without. In its profile, 13.6 of the nodes' 31 core-seconds were merges.
+Each partition of rows staged its own entries, which lie all over the index. So one range got 33 tables that overlap, each replica merged them again and again, and the engine slowed all ingestion meanwhile.
+The second import was cheaper only because entries among live ones go through the write buffer.
+
+| Option | Verdict |
+|---|---|
+| Send the first import's lots through the buffer too | Not built. It would cost what the second did, which was still over twice the CPU |
+| Split the index's range first | Not built. Runs belong to the store, so there would be as many |
+| Derive the entries while the input is sorted | Not built. The indexes are known only once the import has begun, and local files are read on one node |
+| **Keep each partition's entries on its node, and ingest them after the rows, in partitions of their own** | Chosen. It uses the rows' run sets, splits and checkpoint. The tables do not overlap, so nothing is merged |
+
+A span of rows now counts as done before its entries are staged. So the job stages none until the nodes' run sets cover all its rows, and has any gap derived again. Without that check, `TestEntriesThatALostNodeKeptAreDerivedAgain` misses up to 29% of the rows.
+Reverts and restores of a span still stage lots.
+
+These are the nodes' core-seconds, on four cores of a busy machine, where the times say little.
+
+| | No index | First import | Second |
+|---|---|---|---|
+| 2 M rows, before; two or three runs | 14.5–16.1 | 34.0–43.1 | 34.2–35.7 |
+| With this change alone; one run | 15.9 | 17.4 | 21.7 |
+| `bench indeximport`, 1 M rows, before | 8.5, 7.2, 8.2 | 10.1, 10.6, 10.7 | 12.8, 12.8, 11.9 |
+| In turn with that, and also with [one pass over each value](parquet.md#fields) | 7.3, 6.6, 8.3 | 6.6, 6.6, 7.2 | 8.3, 8.2, 9.4 |
+
+The column without an index is the cluster's first import, which is dearer than its second: that took 4.9 to 6.2 at 1 M rows. In those three runs the first import with an index took 0.9 to 1.2 times as long as the first without.
+
+## Keys without an index
+
+`bench index` timed its puts beside an index after those without, on twice the rows, and so showed nothing. `bench indexbeside --rows 100000 --duration 5s` makes and drops an index of another prefix, and times six rounds of each kind in turns.
+
+| The nodes' µs for a put: median and range | First run | Second | Third |
+|---|---|---|---|
+| No index | 94 (84–137) | 108 (96–140) | 110 (100–115) |
+| Beside one | 94 (90–114) | 106 (95–113) | 106 (97–111) |
+
+So no cost shows, to within some 5%, on four cores of a busy machine. A trial that shared those cores with two other measurements had 87 (60–99) and 101 (86–162).
+In the code, such a put is compared with the prefix of each index that its node has written to, and of each that its range is marked for. The runs had next to none of either.
+
 ## Figures
 
-**All are rough,** and so the manual has none: three nodes and the load shared two cores of a busy machine. Each is the median of three runs, with their range.
+**These are of the first build, and rough:** three nodes and the load shared two cores of a busy machine. Each is the median of three runs, with their range.
 
 `bench index --rows 300000 --duration 3s` offers 10,000 puts a second. In its runs, 3 to 5% of the machine's time was stolen.
 
@@ -77,8 +116,6 @@ The model found no wrong answer in the first build.
 | The nodes' CPU for that import, s | 1.6 (1.6–2.6) | 3.6 (3.3–4.2) | |
 | Filling an index of 600,000 rows, s | | 4.3 (3.9–4.3) | |
 
-The import's CPU more than doubles, so it may miss its target where that is the limit.
-
 For keys without an index, one tree was built with and without the checks in the holder and the node. The two ran `bench handover --rows 50000 --rates 10000 --duration 5s` in turn, three times, on two shared cores.
 
 | Row operations per core-second | Without the checks | With them |
@@ -88,7 +125,6 @@ For keys without an index, one tree was built with and without the checks in the
 | With hand-overs | 16,700 (16,000–17,100) | 16,000 (15,800–16,200) |
 
 The ranges overlap, and those runs could not show a cost under about 5%. So three nodes were profiled for 28 s under the ledger mix, beside an index on another prefix. The checks had 0.06 s of 24.7 s.
-In `bench index`, a put beside an index took 112 (106–121) µs of CPU, and 98 (94–105) before there was one. That is not explained: the later run has twice the rows in the cluster, and follows the indexed puts, whose stale entries are then swept.
 
 ## What stands in the way
 

@@ -16,7 +16,7 @@ The second is the old search for overdue requests, made quick. It has one timer 
 
 | The node | A small request is overdue after | Inquiries a second | False alarms a second |
 |---|---|---|---|
-| Has left a ping unanswered, or has said that a range has no holder | 10 ms, or at once if that is known | 200, and 64 more for each lease that has left | 2, after the first 16 |
+| Has left a ping unanswered, or has said that a range has no holder | 10 ms, or at once if that is known | 200, and 64 more for each lease that has left | 1, after the first 12, [for each of three signs](../bugs/3020-false-alarms-used-up-inquiries.md) |
 | Speaks | 30 ms, or six times the median | 40, and 2 more for each | 1, after the first 4 |
 
 An inquiry is a false alarm if the node speaks meanwhile, and keeps its lease.

@@ -29,7 +29,7 @@ three times each, for 4 to 8 s a row. The core's steal was 0% in all runs, but o
 An unserved get failed, or could not be sent within 4 s of the run's end. None was afterwards. The rate of 64 counts is rough, since they end together about every 15 s.
 With no other caller, a count took 120 to 223 ms before and 185 to 192 after, and a fingerprint 540 to 562 and 542 to 649.
 
-The aim of a p99 within 1.5 times is not met on one core: it is about twice beside counts. Feeds, the Go client and the stream were measured only on simulated time.
+The aim of a p99 within 1.5 times was not met on one core: it was about twice beside counts. Long reads [now leave cores idle](idle-cores.md).
 
 **A wrong guess.** We took a page's limit for free to change. But a page that reaches its limit is checked against restores only up to its last row, while it resumes at the next stored key.
 A cut page would thus have passed over a restore's keys (I10). The client now resumes just after the last row, and a long page is checked whole.

@@ -38,7 +38,7 @@ Gaps now end at their multiples on the wall clock. Single runs at 150,000 reques
 | **3 ms, together** | 40,200 | 6.2 |
 
 A node now divides 5,000 packets a second, in whole milliseconds up to four. We expected far fewer wake-ups, and they fell by a twentieth: most
-come from syncs, handoffs and the runtime's own monitor.
+come from syncs, handoffs and the runtime's own monitor. [Later](phases.md) it became 4,000 packets, and the busiest routers' gaps went out of phase again.
 
 ## Threads: polling against fewer of them
 

@@ -19,6 +19,14 @@ The job saves a checkpoint before the manifest. That fences a paused owner, whic
 
 A file is built in memory, since the nodes' spool may have no room and a file's end must not depend on that. With 64 MiB of rows in each, 40 TB make 600,000 files.
 
+### Fields
+
+With four fields an export took 2.8 times a full backup, where the target is twice. Each value was read once to check it and once to search it, and the search made a float of every number.
+One pass of our own now does both, for indexes too. A test holds it against the standard library. Short decimals need no big integer, and a text cell points into the value.
+
+`BenchmarkAdd`, twice in turn on a busy machine, had 3.8 and 2.9 µs a row before, and 2.2 both times after. A row without fields takes 0.9 to 1.2. The changes were not timed apart.
+Of what is left, 44% is compression. Other encodings for numbers were not tried, since plain pages are what every reader takes.
+
 ## Imports
 
 Records are put together from the columns' levels straight into JSON, one value at a time. The library's own rows would go through Go maps, which lose

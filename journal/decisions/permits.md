@@ -87,7 +87,6 @@ Seals needed no new rule. The follower that takes one checks that it still backs
 ## What stands in the way
 
 - A replica in doubt takes no part, so a holder that dies within seconds of another node's restart takes 1.8 s. A holder also needs a live follower's permit to vouch, where it could use a dead one's support for 1.8 s.
-- A holder whose loops stand still answers hails. [One that is deaf, or whose disk stalls,](cut-and-return.md) is now replaced.
 - An idle store's first request waits for a round trip, however far its peers are.
 - With five voters, two followers' agreement revokes, though a third may still refuse. The holder then steps down, and an ordinary election follows.
 

@@ -41,6 +41,7 @@ Where the cluster's own ranges were hit, calls under own IDs do not count as tho
 | 17 | Yes | 23.0 s | 37 s | 3,444 | 0 | 1.7 s, 0.8 s |
 | 1 | No | 21.2 s | 31 s | 6,974 | 0 | 1.3 s, 0.2 s |
 | 2 | No | 21.1 s | 30 s | 6,835 | 0 | 0.8 s, 0.1 s |
+| 5, once the cluster's own had five voters | No | 20.7 s | 31 s | 6,794 | 0 | 1.4 s, 0.2 s |
 
 About 20 s of each is the lost nodes' lease. No write was lost in these runs, so the scenes in simulated time make survivors lag. There no call of another range took half a second.
 On the real processes calls were slower during the recovery. The cause was not traced: the lost replicas of all other ranges are rebuilt in that time too, on the same cores.
@@ -63,4 +64,5 @@ The slips' test found one more. If the tables are hit and all survivors restart,
 - Commits in doubt run from the whole time to the command, not to the loss. A bound from the lost nodes' last sign of life was not built: one that is cut off can give a vote without being heard in gossip.
   An outcome does not name its keys either, so repeats in all ranges are refused for that period, as after `apply`.
 - The lost nodes are given up before the wait, where `apply` lets one that returns during it void the plan. A fence that can be lifted would need a new case in gossip and in each stream.
+- The slips' scenes for this command have six or seven nodes and no zones, so their two lost nodes no longer stop the cluster's own ranges. Only the scenes in simulated time recover those while the rest serves.
 - `--whole` needs a stop: it reverts the ranges that are serving too.

@@ -59,6 +59,8 @@ Of 935 acknowledged transactions, none was lost, torn, or both given up and kept
 ## What stands in the way
 
 - **The promoted cluster's first backup copies everything,** and the old primary can rejoin only after it. That backup is needed anyway, but at 40 TB it takes hours.
+  Two ways round it were weighed, and neither is both small and safe. Links that come before their full backup would make a URL that looks like a backup and cannot be restored, which every reader, expiry and lock would have to know.
+  A first link that names the old chain's objects would lose them to the old primary's expiry, or with its site.
 - **A drill must end within the history.** A fenced primary keeps the shared time for as long as it is fenced, which costs nothing without writes.
 - **A cluster's own URL cannot be used again.** Its old links may have given-up writes, and its last word may be a fence, which a standby would take for that of its next promotion.
 - **A range that loses its majority during the two passes** may be left with its own history. The standby then stops, and a new one must be started.

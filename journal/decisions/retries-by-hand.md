@@ -36,6 +36,29 @@ The hottest account is in 16% of transfers, so **`transfer` cannot pass about 2,
 
 Over HTTP without locks nothing tells a node that a read belongs to a transaction. Such callers got 1,495 and 996 with 0.3 ms before each call, and their longest calls took 1.7 and 1.3 s. That is unchanged.
 
+## On real cores
+
+`trio` through `Begin` had once seemed to lose 40% against `7f87533c`. **It has not.** These are commits a second from 64 callers, in five runs of 1.5 s in turn, on an idle 32-core AMD EPYC machine.
+
+| | `7f87533c` | With the changes above |
+|---|---|---|
+| `trio/begin` | 1,197; 1,324; 1,371; 1,422; 1,179 | 1,436; 1,293; 1,401; 1,247; 1,200 |
+| Its p99, ms | 136; 120; 121; 102; 148 | 84; 82; 75; 86; 84 |
+| `transfer/begin` | 1,861; 1,914; 1,920; 1,878; 1,461 | 2,119; 2,094; 2,195; 1,773; 1,595 |
+| Its p99, ms | 603; 534; 521; 489; 732 | 199; 249; 207; 237; 264 |
+
+The host caused that loss. It took 48 core-seconds during the last round, and [a neighbouring run](assumed-adds.md#what-a-far-counter-still-costs) of `trio/begin` then made 409. A turn is a chain of a dozen wake-ups, so any core that is away stops the key.
+
+**Only one round would reach PostgreSQL,** which makes about 3,900 and 1,950 there. In the simulator, with 0.12 ms a hop and syncs of up to 1 ms, one run each:
+
+| | `transfer/begin` | `trio/begin` |
+|---|---|---|
+| `7f87533c` | 1,781 | 1,473 |
+| Now | 2,233 | 1,514 |
+| An unsafe bound for one round: parts vote before they are durable | 3,439 | 2,291 |
+
+There are 1.05 and 1.11 runs for each commit, so no storm is left to remove. Even the bound leaves `transfer` a tenth short, and [a safe design](one-round.md) would gain less. It was not built.
+
 ## Other shapes
 
 We tried about 20 shapes with settings, scans and counters beside the keys, through `Update`. Most of the slow ones paid two rounds a turn for no reason.

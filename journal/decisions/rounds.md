@@ -63,7 +63,7 @@ After a batch of eight, [the client held the next](batching.md) until it was as 
 Holds must stay for independent callers: without them, one handle at 12,000 requests/s cost the nodes 17% more, and itself 42%. So they stand [the trial that gaps do](pacing.md).
 
 **Wrong guess:** that trial would do as it was. It wanted three gaps in four to end with as many calls under way as the last. Of 16 callers, all were under way at only 55% of the holds' ends.
-The others fell between an answer and the next call. The trial now counts how often one number comes up among the last 32. Half of them still proved too many on the idle machine, so holds need nine.
+The others fell between an answer and the next call. The trial now counts how often one number comes up among the last 32. Half of them still proved too many on the idle machine, so holds needed nine. [That missed callers who fall into step](../bugs/3040-waiting-callers-fell-into-step.md), and [holds are now judged by the rate](phases.md#callers-that-wait).
 
 Whole runs of 2 s, idle, one each, with a million rows and the simple mix. The trial still wanted half.
 

@@ -38,8 +38,22 @@ the reads that waits repeat. Delays are of 500 writes, one at a time, and end in
 | Java, a thread each | 10,000 | 0.23 | 717 | 2.1, 12.4, 17.4 | 4.0, 18.4, 33.6 | 1.8 |
 | TypeScript | 5,000 | 0.13 | 624 | 1.2, **57**, 245 | 2.3, **62**, 247 | 2.8 |
 
-That is one run each, side by side on four cores of a busy machine with 0.4% steal, and with no other traffic in the clusters. TypeScript's tail misses the target, and its cause was not sought.
+That is one run each, side by side on four cores of a busy machine with 0.4% steal, and with no other traffic in the clusters. TypeScript's row is from before [its tail was mended](#typescripts-tail).
 An earlier run of Go, over 10 s on a busier machine, had a p99 of 8.5 ms from the answer, and 22 from the timestamp.
+
+## TypeScript's tail
+
+It was the collector. 5,000 waits get 1,700 beats a second. Each went through two web streams, and got a timer, a listener and promises of its own, which lived until the next.
+So each collection of young objects had megabytes to copy, on threads that a busy machine made it wait for.
+
+| Each with those above | The idle client's cores | Its heap grows by | Pauses | p99 and most from the write's answer |
+|---|---|---|---|---|
+| Before | 0.26 | 10 MB/s | 20 to 35 ms, twice a second | 25, 40 ms |
+| One stream, and one timer for all of a request's beats | 0.15 | 5 MB/s | 10 to 150 ms, once a second | 6, 30; after 100 s, 48, 87 |
+| Waits go by `node:http`, and beats stop before the web stream | 0.08 | Nothing | 10 ms, every 12 s | 7, 15; in a second run 7, 14 |
+
+Each figure is of one run, on four cores of a busy machine. The first change looked like enough until a longer run: the rest of the garbage is made inside the global `fetch`.
+A client with a `fetch` of its own gets only that first change. Fewer beats would help it too, but would find a silent node later.
 
 ## What stands in the way
 

@@ -17,7 +17,7 @@ Three nodes, the blob server and the command shared 32 quiet cores of an AMD EPY
 | The same, Parquet | 5.10, 5.42, 6.97 | 409 to 423 | |
 | `import run`, Parquet | 6.58, 6.60, 7.53 | 395 to 406 | |
 
-The target was twice a full backup's time. An export takes 1.2 times that. With four fields it takes 2.8 times, since each value is checked as JSON and searched once for each field.
+The target was twice a full backup's time. An export takes 1.2 times that. With four fields it took 2.8 times, before [their cost was halved](../decisions/parquet.md#fields).
 
 A program or a node has one writer for each core, eight at most, and a node no more than fit an eighth of its heap's limit. Each holds one file of up to 64 MiB of rows.
 So memory goes by the writers, at about 100 MiB each, and not by the data: on two cores, `backup export` of three million rows took 170 MiB. Nothing larger than the above was run.

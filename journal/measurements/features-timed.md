@@ -1,6 +1,6 @@
 # Slow machines, indexes, rejoining, contention and restores
 
-These are all the runs behind those parts of [the manual](../../docs/reference/performance.md), which has the commands. They ran on 32-core AMD EPYC virtual machines that ran nothing else.
+These runs are of earlier builds, and [later ones](headline.md) replace most of them. [The manual](../../docs/reference/performance.md) has the commands. They ran on 32-core AMD EPYC virtual machines that ran nothing else.
 Each cell has the runs in their order. Each run checked its answers, and none was wrong. *Stolen* is the cores that the host took, on average.
 
 ## Slow and dead machines
@@ -77,7 +77,7 @@ The trunk is `96b857e9`. Each older build had its own client, with the trunk's s
 | `depot/add` | 2,167 (35); 1,597 (58); 2,016 (39) | 638 (121); 592 (117); 558 (124) | |
 | Stolen | 0.00; 1.29; 0.23 | 0.00; 0.01; 0.03 | 0.00; 0.91; 0.00 |
 
-The host took more from the trunk's runs, and only the first pair was quiet. There `transfer/begin` gained 28%, near [the simulator's 21%](../decisions/retries-by-hand.md), and `trio/begin` nothing. The other two pairs do not rule out a loss.
+The host took more from the trunk's runs, and only the first pair was quiet. There `transfer/begin` gained 28%, near [the simulator's 21%](../decisions/retries-by-hand.md), and `trio/begin` nothing. [Five more pairs](../decisions/retries-by-hand.md#on-real-cores) ruled out a loss.
 
 `bench hot` took turns with `c0f6c2cb`, which had [bug 1405](../bugs/1405-early-read-past-a-false-condition.md). Cells are commits a second.
 
@@ -99,7 +99,7 @@ The host took more from the trunk's runs, and only the first pair was quiet. The
 | | 256 | 8,860; 5,950; 9,120 | 11,446; 7,952; 8,430 |
 | Stolen | | 0.00; 0.03; 0.01 | 0.00; 0.65; 0.06 |
 
-`one-shot` and `add-far/1` with 256 callers are slower in every pair. Neither was profiled, and `7f87533c` did not run them.
+`one-shot` and `add-far/1` with 256 callers are slower in every pair. [Both were profiled later](../decisions/assumed-adds.md#what-a-far-counter-still-costs).
 
 ## Restores
 

@@ -57,7 +57,7 @@ Each variant is one that the bug's own tests do not play. Each ran once, on real
 | [2109](../bugs/2109-chains-and-standbys-of-c0f6c2cb.md) | `restore`, `backup export`, `history` and `serve` of two chains across a promotion, and `standby start` of one | Refused. Where earlier times are covered, `serve` starts, and warns that reads must name a time. `never_standby=false` is invalid, and `true` restored a sound chain |
 | [2112](../bugs/2112-one-name-for-several-nodes.md) | A hosts file that lists the node's own address first and twice, and a second name for it in `--join`. `init` there alone, and after a stop of all and the loss of that disk | No cluster of one, and no second cluster. After the loss the others waited for `node abandon`, as `status` said, and then had the row |
 | [2114](../bugs/2114-jump-while-no-node-runs.md) | Simulated: three nodes crash twice, their clocks jump by 25 hours and then 400 days, and they start 20 s apart | The row and its history were there 65 minutes later, and went once the ages were confirmed |
-| [2116](../bugs/2116-console-misreported.md) | Bounds with markup, trailing spaces, a tab, a joiner and the blank of Braille, in `range list` and the HTML of the ranges' page | All are told apart, but **U+2800 is not escaped, and looks like a space** |
+| [2116](../bugs/2116-console-misreported.md) | Bounds with markup, trailing spaces, a tab, a joiner and the blank of Braille, in `range list` and the HTML of the ranges' page | All are told apart, but U+2800 was not escaped, and looked like a space. It now is |
 | [2117](../bugs/2117-half-an-aws-key.md) | At a mock, beside a whole profile: `AWS_ACCESS_KEY` or `AWS_SECRET_KEY` alone, an empty secret, and half a key with `AWS_PROFILE`. Also half a key in the profile | Refused with the cause, and nothing was sent. A session token alone is ignored, and the profile signs |
 | [2125](../bugs/2125-jump-aborts-held-import.md) | Simulated: three nodes that have run for an hour hold an import through two jumps of 30 days, with a restart of one after each | It stayed hidden, and then committed |
 | [2300](../bugs/2300-standby-of-a-copy-fenced-nobody.md) | A copy that is kept up one way, so that the primary's answers reach it too. And a second server on the original's directory | The copy's standby was refused a switch and a takeover, also with the primary paused. The other took over only then, and its fence held |

@@ -1,6 +1,6 @@
 # Earlier runs on a fleet
 
-This stood in the manual until [newer runs](../../docs/reference/fleet.md) took its place. These are single runs of [the ledger workload](../../internal/programs/workload/README.md#several-client-machines), with three replicas in three zones. None found a wrong answer.
+This stood in the manual until [newer runs](fleet-last-runs.md) took its place. These are single runs of [the ledger workload](../../internal/programs/workload/README.md#several-client-machines), with three replicas in three zones. None found a wrong answer.
 [Data](#data) and [headroom](#headroom) are of an earlier version. `bench/fleet` has the reports.
 
 | | Target | Measured | Met |

@@ -87,3 +87,38 @@ These were in the program, and have been mended since:
 - A `wait` whose `--timeout` is up fails with `unavailable`, so a script cannot tell it from an outage by the code.
 - `status` had no note for disks at 86%, which is past the 85% at which repair stops. Here the manual was wrong: the share is of the space that other files leave.
 - The console lists a caller that went from no requests to three a second among a slowdown's causes.
+
+## A fourth reading
+
+A fourth newcomer, a model, first read only the README and the design. It wrote down why a handoff, a hedged read and an aborted import are safe, and then marked that itself against the code.
+All three accounts were right, but each needed guesses. The design now gives the answers:
+
+| It had to guess | The answer |
+|---|---|
+| What a handoff becomes if its last entry is lost; where writes in flight go | A failover; they are ahead of that entry in the log |
+| How a part or an import can commit beneath the floor | It voted above it, and has kept readers away since |
+| What a follower does if it cannot apply the longest log | It declines |
+| How a leaseholder's read can leave out a write in flight | It reads below that write's timestamp |
+| Why no import commits in a period that a backup has covered | Its votes are above the high-water marks |
+| How the cluster knows that all nodes have stopped | By a random number that is only in their memory |
+
+The six pictures were rendered for the first time, by Mermaid 13 in Chromium. None failed, but four misled.
+The failover had a follower report a ceiling that it had never given, and the handoff did not show who leads. The restore aborted on "any failure", though a node's death only delays it. The import's "fenced" was also the standby's word.
+
+It then read the whole manual, and did the six tasks once each, on real processes with TLS.
+
+| Task | Result |
+|---|---|
+| Deploy three nodes | Worked as written. The steps with systemd were not tried |
+| Index | Worked. But an import of 20,000 rows that lacked the second field gave no entries, which the page only implied |
+| Export 20,001 rows, a deletion, and a backup's state | The last had the cluster's fingerprint. The files were not opened in another program |
+| Both drills, on a spare of one node | Both printed `checked`. No page said how to start a cluster of one |
+| Upgrade three nodes from `7f87533c`, and roll back | All 20 puts meanwhile succeeded and stayed |
+| Size | The benchmark ran, at a small rate. The page's import refuses a sample that has no columns `key` and `value` |
+
+It also found these, which are mended:
+
+- The page on imports gave a rate for nodes of two cores, which count as four.
+- The console's picture lacked four of its nine pages, among them the one that the text sends readers to.
+- The example of `stored_at` fails on a URL with no options.
+- The glossary lacked *row operation*, the unit of most figures.

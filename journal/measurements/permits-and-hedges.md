@@ -3,6 +3,71 @@
 Both are on by default. These runs took turns with `7f87533c` on 32-core virtual machines that ran nothing else, but whose hosts were busy. The commands are [the manual's](../../docs/reference/performance.md).
 No run that ended had a wrong answer. Rows are in the order of the runs, and times in ms.
 
+## Later runs
+
+### The main job
+
+Cells are p99 / p99.9 / slowest. No request failed. Each set had a new machine. The second has the fix of [bug 3020](../bugs/3020-false-alarms-used-up-inquiries.md), and its clients noted the hops of slow calls.
+
+| Build | Cores that the host took | Per core-second | Reads | Transactions | Calm p99 |
+|---|---|---|---|---|---|
+| `901ef8be` | 0.19 | 41,511 | 10.9 / 35 / 165 | 49 / 125 / 1,671 | 10.7; 44 |
+| | 0.16 | 42,901 | 10.0 / 23 / 241 | 41 / 91 / 635 | 9.8; 38 |
+| | 0.02 | 45,300 | 9.3 / 25 / 157 | 38 / 112 / 272 | 9.0; 34 |
+| | 0.01 | 47,917 | 8.6 / 19 / 169 | 34 / 87 / 518 | 8.4; 32 |
+| | 0.01 | 47,691 | 9.0 / 19 / 201 | 36 / 86 / 193 | 8.8; 34 |
+| | 0.04 | 44,898 | 9.2 / 19 / 119 | 37 / 86 / 618 | 9.1; 36 |
+| `553de283` | 0.04 | 40,052 | 19.8 / 123 / 412 | 126 / 283 / 469 | 28.5; 151 |
+| | 0.04 | 44,346 | 9.3 / 22 / 141 | 38 / 102 / 245 | 9.2; 37 |
+| | 0.05 | 44,006 | 9.1 / 19 / 126 | 37 / 80 / 212 | 8.9; 35 |
+
+In the runs that keep the limits, the kill and the cut add 0.1 to 0.3 ms to the reads' p99. The calm seconds decide it.
+
+**The run that missed by far is not explained.** Commits took up to 0.45 s at their holders as the second import began, and again where its end met the cut. A probe's syncs took under 25 ms throughout.
+The two runs after it had a smaller rise as that import began, to a reads' p99 of 23 and 15 ms. On both machines the first run was the worst, and cost the host 8 to 14% more CPU than the median. So memory that a virtual machine touches for the first time is a suspect.
+
+### Short freezes
+
+`noisy+freeze=2ms-40ms` ran for 20 s, with the same freezes for both builds. Cells are p99.
+
+| Seed | Reads | `7f87533c` | Transactions | `7f87533c` | Nodes' µs a request | `7f87533c` | Reads over 10 ms that no hedge could help |
+|---|---|---|---|---|---|---|---|
+| 64899 | 11.1 | 29.4 | 41.0 | 40.2 | 555 | 501 | 78% |
+| 12980 | 8.8 | 28.7 | 38.9 | 37.6 | 442 | 401 | 84% |
+| 57013 | 8.3 | 28.2 | 37.9 | 38.1 | 472 | 384 | 81% |
+
+The last column compares each slow read with the times of the freezes: its holder and a follower were both frozen, so no majority ran. In a model with nothing but those freezes, the reads' p99 is 8.0.
+Hardly any freeze outlasts a permit, so a transaction waits for the whole of each. The model gives 31 for one with a single range and no hot key. **The target of 37 is missed,** by both builds.
+
+| Tried, on six nodes and four shared cores, with two seeds | Reads | Transactions |
+|---|---|---|
+| Nothing. The model gives 10.5 and 33 here | 11.8; 12.4 | 38.7; 38.4 |
+| No permits | 11.9; 12.7 | 38.4; 38.1 |
+| A holder passes a write for 4 ms in place of 25 (H4) | 11.5; 12.7 | 37.6; 40.7 |
+
+Neither was kept. In the model, taking all leases from the node that freezes most gains 0.9 and 1.7 ms. Four looks a second cannot tell that node from the others in time, so it was not built.
+
+### CPU when calm
+
+Three clusters of six nodes ran side by side on the same four cores, so that they shared their noise, each with 1,500 requests/s. Figures are the nodes' µs a request.
+
+| `7f87533c` | `ff34fddd` | The same without permits |
+|---|---|---|
+| 508; 445 | 501; 444 | 493; 449 |
+
+### Starved
+
+Two such clusters ran side by side, with 1,200 requests/s each. The host took up to 0.16 of a core. Cells are p50 / p99 / p99.9.
+
+| Phase | Build | Reads | Transactions | Nodes' µs a request |
+|---|---|---|---|---|
+| `noisy` | `24c5c581` | 1.0/108/221; 0.9/110/226 | 3.1/172/272; 2.6/199/315 | 636; 644 |
+| | `7f87533c` | 1.0/213/274; 0.9/236/281 | 3.1/259/338; 2.6/268/352 | 608; 581 |
+| `calm`, beside busy loops | `24c5c581` | 1.0/6.4/11.5; 1.1/6.7/10.9; 0.9/5.7/9.0 | 2.9/10.9/21; 3.1/14.8/21; 2.4/10.9/20 | 600; 587; 532 |
+| | `7f87533c` | 1.0/7.0/11.9; 1.1/6.9/10.8; 1.0/6.7/11.8 | 2.8/13.0/19; 3.1/13.4/24; 2.7/12.6/15 | 527; 562; 521 |
+
+The medians are level. Beside busy loops, the transactions' p99.9 was worse in two pairs of three, and the nodes took 2 to 14% more CPU.
+
 ## The main job
 
 [Later runs](../decisions/cut-and-return.md#the-main-job) replace these.

@@ -1,5 +1,19 @@
 # Toward a node of 1 TB
 
+## Which targets hold
+
+No real node has held 1 TB. The model is `bench terabyte`, which runs the real engine with its sizes scaled down. Its rows are single runs with [the smaller indexes](../decisions/cold-filters.md), and the others are from earlier code.
+
+| Target | Evidence | |
+|---|---|---|
+| Collection reads 0.1 TB a day | `--scale 128`, days 3 and 4: 47 GB, and 27 and 31 more in samples | Met in the model |
+| Write amplification of 15; space of 1.15 | The same: 14.3 and 13.5; 1.06 and 1.07 | Met in the model. At 4 TB the mean was 16.4 |
+| 1.2 reads for a get and 3 for a timeline, with 6 GB | `--tb 0.1 --scale 32 --cache-mib 654`, four days: 1.03 to 1.11; 1.34 to 1.39. After a restart, 1.08 | Met in the model |
+| Four hours' absence with no copy, at 1.5 times the bytes missed | [1.13 times in the simulator](../decisions/absences.md), idle for those hours. Beside a spare node the absence must be announced. On real nodes, 6.5 minutes | Met only in the simulator |
+| One bad block costs its ranges | One range was copied, [on real nodes of 3.9 GB](#three-real-nodes) | Met at that size |
+| Repair at 250 MB/s from each sender | [196 and 234](#repair) | **Missed** |
+| Idle: 2% and 150 MiB, with 1,500 replicas | [1.3% and 86 MiB on average](earlier-figures.md), and at most 2.3% and 108, with little data | Met on average. Not run on a full node |
+
 ## An hour on three nodes of 12 GB
 
 ```sh

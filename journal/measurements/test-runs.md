@@ -1,5 +1,18 @@
 # Long runs, and where the manual's older figures come from
 
+## With protocol 7
+
+These shared a 32-core virtual machine with other tests. `cb784a1b` is the last change to the product.
+
+| Run | Commit | Result |
+|---|---|---|
+| `test/faults --seed 41001 --duration 30m` | `85070b91` | Passed: 5.4 M operations, 688 faults, and 1.03 s for the slowest of 23 failovers |
+| `test/faults --seed 41002 --duration 30m --wide --continuous` | `85070b91` | **Failed** in its ninth round, on [bug 3200](../bugs/3200-a-clock-jump-lived-on-in-permits.md). The eight before had no violation |
+| The same for 8 minutes, which does not reach that round | `cb784a1b` | Passed: 1.2 M operations, 182 faults |
+| 5,000 new seeds: 3,000 from 800,001; 1,200 from 1,900,001; 200 each from 2,800,001 and 3,800,001; 300 from 4,800,001; 100 from 5,800,001 | `cb784a1b` | **One failed,** on [bug 3182](../bugs/3182-damage-beside-a-restart.md), which is open and breaks the promise of progress |
+| About 1,100 seeds from 1,800,001 | `85070b91` | Seed 1,800,439 filled the repeating runtime's table of names, amid a gRPC call. With a larger table it passed |
+| `.ci/run` | `cb784a1b` | 28 minutes, beside other work. 15 of 17 stages passed. `outside` had an outdated test, and `planted` an outdated bug and one that is missed in some orders. Each passed whole once mended |
+
 ## Faults on real processes
 
 All these runs were at commit `fb6a9f6`, and none had a violation or a crash. One machine is a 32-core virtual machine that

@@ -38,3 +38,7 @@ The changelog at `10741fac` does not name these differences:
 - A plain `resolved` line of `changes` and `backup changes` ends with a cursor.
 - `--csv`, which is for people, has new columns, some between old ones. `keep` has moved in a schedule's, and `history` has `author` without TLS too.
 - By `apidiff`, Go's `DB` can no longer be compared by value. Generated client interfaces have more methods, and `api.Node` has lost `OldDisksInUpgrade`, which the manual never named.
+
+## Later releases
+
+[The check of the promises](promises-checked.md#verdicts) has the rolling upgrade from `7f87533c`, and the stores and chains of all five releases.

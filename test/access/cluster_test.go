@@ -45,7 +45,7 @@ type cluster struct {
 	admin, servers, vault *caller
 }
 
-func startCluster(t *testing.T, nodes int) *cluster {
+func startCluster(t *testing.T, nodes int, options ...func(*server.Config)) *cluster {
 	c := &cluster{t: t, authority: t.TempDir()}
 	c.servers, c.vault = c.issue(auth.Subject{Role: auth.Node}), c.issue(auth.Subject{Role: auth.Node})
 	listen := func() (net.Listener, string) {
@@ -53,11 +53,11 @@ func startCluster(t *testing.T, nodes int) *cluster {
 		require.NoError(t, err)
 		return listener, listener.Addr().String()
 	}
-	c.Cluster = servertest.Start(t, nodes, func(cfg *server.Config) {
+	c.Cluster = servertest.Start(t, nodes, append(options, func(cfg *server.Config) {
 		cfg.Certs = c.servers.load()
 		cfg.HTTP, c.http = listen()
 		c.https = append(c.https, c.http)
-	})
+	})...)
 	blobs, err := blobserver.Open(t.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	plain, address := listen()

@@ -70,7 +70,7 @@ func TestNodeThatHasMissedARevocationTakesNoOperatorsCall(t *testing.T) {
 // Bug 2113: the two hear each other, but not half of the members.
 func TestNodesThatHaveMissedARevocationTogetherTakeNoCall(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5)
+	c := startCluster(t, 5, func(cfg *server.Config) { cfg.Limits.ThreeVoters = true }) // Two nodes must lack the tables.
 	leaked := c.issue(auth.Subject{Name: "leaked", Role: auth.Admin})
 	tables, err := c.KV(0).Router().Do(t.Context(), &wire.Request{Key: keys.Systems.Start, Describe: &wire.Describe{}})
 	require.NoError(t, err)

@@ -7,18 +7,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tallowmere/waybill/test/known"
 )
 
-// Bug 2967. A slow machine only makes the wait longer, so the test fails as expected there too.
+// Bug 2967. A client leaves the node after a fifth of the timeout, and a slow machine may take the rest.
 func TestTransactionLeavesAFrozenNodeSoon(t *testing.T) {
-	if known.Issue(t, "A thin client's transaction waits out `node_timeout` at a frozen node", "the transaction waited for the frozen node") {
-		return
-	}
-	const nodeTimeout = 2 * time.Second
-	playScenes(t, []language{typescript}, nodeTimeout, map[string]func(*stage){"frozen node": func(s *stage) {
+	const nodeTimeout = 5 * time.Second
+	playScenes(t, allLanguages, nodeTimeout, map[string]func(*stage){"frozen node": func(s *stage) {
+		s.store("a", marked)
 		for node := range s.net.endpoints {
+			s.net.heal()
+			s.patience(nodeTimeout)
+			s.ok("get", s.key("a"), "-") // The client learns the key's node.
 			s.net.setFilter(func(l *link, _ bool, _ []byte) bool {
 				if l.node == node {
 					l.kept.Store(true) // It has lost bytes, so it stays silent.

@@ -61,7 +61,7 @@ func deafNodes(s *stage) {
 // Each node in turn holds its answers back, and the calls end long before the client would give it up.
 func lateReads(s *stage) {
 	s.store("a", marked)
-	s.client = s.driver.open(s.T, s.net.endpoints, patient/2, 2*patient, "")
+	s.client = s.driver.open(s.T, s.net.endpoints, patient/2, 10*patient, "")
 	s.awaitService()
 	for node := range s.net.endpoints {
 		back := make(chan struct{})

@@ -3,6 +3,7 @@ package e2e
 import (
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,14 @@ func TestDemoCleansUpWhenInterrupted(t *testing.T) {
 	demo.interrupt().requireExit(1).requireCleanedUp()
 	require.Empty(t, demo.stdout.String())
 	c.requireGone(t)
+}
+
+func TestDemoNamesTheNodeThatCrashedUnderTraffic(t *testing.T) {
+	demo := start(t, "demo")
+	c := awaitCluster(t, filepath.Join(demo.temp, "*"))
+	eventually(t, "traffic starts", func() bool { return strings.Contains(demo.stderr.String(), "sending") })
+	require.NoError(t, syscall.Kill(c.Nodes[0].PID, syscall.SIGKILL))
+	require.Contains(t, demo.requireExit(1).stderr.String(), "ended (signal: killed). Its log ends")
 }
 
 func TestWorkloadInSeveralProcesses(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -101,6 +102,7 @@ func TestReleaseArchive(t *testing.T) {
 	for _, file := range []string{"LICENSE", "deploy/waybill.service", "completions/waybill.zsh", "docs/tasks/upgrade.md", "api/kv.proto", "api/error.proto"} {
 		require.FileExists(t, filepath.Join(s.dir, file))
 	}
+	requireLinksLeadSomewhere(t, s.dir)
 	s.run("bash", "-n", "completions/waybill.bash")
 	if runtime.GOOS == "linux" {
 		binary, err := elf.Open(filepath.Join(s.dir, "waybill"))
@@ -109,4 +111,22 @@ func TestReleaseArchive(t *testing.T) {
 		require.Nil(t, binary.Section(".interp"), "the program must need no shared library")
 	}
 	s.requireDemoPasses("./waybill")
+}
+
+var relativeLink = regexp.MustCompile(`\]\(([^):#]+)[)#]`)
+
+func requireLinksLeadSomewhere(t *testing.T, archive string) {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md"} {
+		pages, err := filepath.Glob(filepath.Join(archive, pattern))
+		require.NoError(t, err)
+		require.NotEmpty(t, pages)
+		for _, page := range pages {
+			text, err := os.ReadFile(page)
+			require.NoError(t, err)
+			for _, link := range relativeLink.FindAllSubmatch(text, -1) {
+				_, err := os.Stat(filepath.Join(filepath.Dir(page), string(link[1])))
+				require.NoError(t, err, page)
+			}
+		}
+	}
 }

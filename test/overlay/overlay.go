@@ -12,14 +12,22 @@ import (
 // Files has the edited contents, by absolute path.
 type Files map[string]string
 
+// Read adds a file as it is, unless it is there.
+func (f Files) Read(path string) error {
+	if _, read := f[path]; read {
+		return nil
+	}
+	data, err := os.ReadFile(path)
+	if err == nil {
+		f[path] = string(data)
+	}
+	return err
+}
+
 // Replace replaces the one occurrence of old in a file.
 func (f Files) Replace(path, old, with string) error {
-	if _, read := f[path]; !read {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		f[path] = string(data)
+	if err := f.Read(path); err != nil {
+		return err
 	}
 	if n := strings.Count(f[path], old); n != 1 {
 		return fmt.Errorf("%s has %q %d times, not once", path, old, n)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/tallowmere/waybill/test/overlay"
-	"github.com/tallowmere/waybill/test/scene"
 )
 
 // bug is a breach of one rule, and the test that must catch it.
@@ -68,59 +66,4 @@ func (b bug) applies(root string) error {
 		}
 	}
 	return fmt.Errorf("%s has no test that matches %s", pkg, top)
-}
-
-// compiler returns the command that builds the bug's tests as program. The simulator's are built so that a run repeats.
-func (b bug) compiler(root, pkg, program string) (*exec.Cmd, error) {
-	files, err := b.sources(root)
-	if err != nil {
-		return nil, err
-	}
-	dir, args := filepath.Dir(program), []string{"-c", "-ldflags=-s -w", "-o", program, pkg}
-	if pkg == simTests {
-		return files.ReplayCommand(dir, args...)
-	}
-	list, err := files.Write(dir)
-	return exec.Command("go", append([]string{"test", "-overlay", list, "-vet=off"}, args...)...), err
-}
-
-// try runs the bug's test with the bug in place. It succeeds if a test fails in each run, and returns what the last one printed.
-func (b bug) try(runs int) (output string, err error) {
-	root, err := moduleRoot()
-	if err != nil {
-		return "", err
-	}
-	if err := b.applies(root); err != nil {
-		return "", err
-	}
-	dir, err := os.MkdirTemp("", "waybill-planted")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(dir)
-	pkg, flags, _ := strings.Cut(b.pkg, " ")
-	program := filepath.Join(dir, "test")
-	build, err := b.compiler(root, pkg, program)
-	if err != nil {
-		return "", err
-	}
-	build.Dir, build.Env = root, append(build.Environ(), "GOGC=400") // It spares a tenth of the compiler's time.
-	if printed, err := build.CombinedOutput(); err != nil {
-		return string(printed), errors.New("the tests do not compile")
-	}
-	for range runs {
-		cmd := exec.Command(program, append(strings.Fields(flags), "-test.timeout=60m", "-test.failfast", "-test.run", b.test)...)
-		cmd.Dir = filepath.Join(root, pkg)
-		cmd.Env = append(cmd.Environ(), "AWS_EC2_METADATA_DISABLED=true", "RAPID_NOFAILFILE=true")
-		printed, err := cmd.CombinedOutput()
-		switch output = string(printed); {
-		case err == nil:
-			return output, errors.New("the test passed")
-		case !strings.Contains(output, "--- FAIL"):
-			return output, errors.New("no test failed, but the run did")
-		case strings.Contains(output, scene.NotReached), strings.Contains(output, "simulated time stands still"):
-			return output, errors.New("the test failed before it came to its assertions")
-		}
-	}
-	return output, nil
 }

@@ -101,7 +101,7 @@ var clusterBugs = []bug{
 	},
 	{
 		"R21", "survivors do not wait for the lost nodes' lease",
-		[]edit{{"internal/node/server/muster.go", "return time.Since(m.complete) >= m.share.Wait", "return time.Since(m.complete) >= m.share.Wait/10"}},
+		[]edit{{"internal/node/startup/muster.go", "return time.Since(m.complete) >= m.share.Wait", "return time.Since(m.complete) >= m.share.Wait/10"}},
 		"./internal/node/rescue", "TestNodesThatAreOnlyCutOffStopBeforeMostMembersGoOn",
 	},
 	{

@@ -158,6 +158,11 @@ var importBugs = []bug{
 		restoreTests, "TestScanWhosePageIsCutJustBeforeARestore",
 	},
 	{
+		"I10", "a get keeps a time that a restore has overtaken",
+		[]edit{{"internal/ranges/holder/track.go", "h.state.RestoresAbove(c.timestamp)", "false"}},
+		"./internal/ranges/store", "TestGetThatIsOvertakenByARestore",
+	},
+	{
 		"I10", "a page that its node has cut says nothing beyond its last row",
 		[]edit{{"internal/ranges/holder/reserved.go", " || scan.Long", ""}},
 		restoreTests, "TestScanWhosePageIsCutJustBeforeARestore",

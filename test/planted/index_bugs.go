@@ -1,11 +1,12 @@
 package main
 
 const (
-	indexHolder = "internal/ranges/holder/indexes.go"
-	indexPages  = "internal/client/kv/lookup_page.go"
-	indexModel  = "TestEveryLookupEqualsAFilteredScanUnderFaults"
-	indexWhole  = "TestLookupHoldsOnlyWhileItsIndexIsWhole"
-	indexImport = "TestImportsEntriesShareItsOutcome"
+	indexHolder   = "internal/ranges/holder/indexes.go"
+	indexPages    = "internal/client/kv/lookup_page.go"
+	indexModel    = "TestEveryLookupEqualsAFilteredScanUnderFaults"
+	indexWhole    = "TestLookupHoldsOnlyWhileItsIndexIsWhole"
+	indexRecovery = "TestIndexIsRefusedAfterARecoveryUntilItIsFilledAgain"
+	indexImport   = "TestImportsEntriesShareItsOutcome"
 )
 
 var indexBugs = []bug{
@@ -41,8 +42,13 @@ var indexBugs = []bug{
 	},
 	{
 		"N1", "an import leaves out its last entries",
-		[]edit{{"internal/jobs/ingest/writer.go", "w.entries.flush(w))", "nil)"}},
+		[]edit{{"internal/jobs/importer/entries.go", "err = p.entries.Spill()", "_ = p"}},
 		"./test/sim", indexImport,
+	},
+	{
+		"N1", "a restore leaves out its last entries",
+		[]edit{{"internal/jobs/ingest/writer.go", "w.entries.flush(w))", "nil)"}},
+		"./test/sim", "TestRestoreOfAllKeysBringsIndexes",
 	},
 	{
 		"N1", "a client says that its commit has entries",
@@ -97,7 +103,7 @@ var indexBugs = []bug{
 	{
 		"N5", "an index outlives a recovery",
 		[]edit{{"internal/jobs/index/table.go", "if t.recovered > record.Index.Created {", "if false {"}, {indexHolder, "case h.state.LostUntil >= x.Index.Created:", "case false:"}},
-		"./internal/node/rescue", "TestIndexIsRefusedAfterARecoveryUntilItIsFilledAgain",
+		"./internal/node/rescue", indexRecovery,
 	},
 	{
 		"N5", "a range that has lost entries serves lookups",

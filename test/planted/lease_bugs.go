@@ -140,6 +140,11 @@ var leaseBugs = []bug{
 		"./internal/client/kv", "TestSnapshotFromAClockFarAhead",
 	},
 	{
+		"L2", "a poll that names an old order ends a later lease",
+		[]edit{{"internal/ranges/replica/heir.go", "id.Term <= poll.PriorTerm {\n\t\tr.backing.Superseded(poll.PriorTerm + 1)", "id.Term < poll.Term {\n\t\tr.backing.Superseded(poll.Term)"}},
+		storeTests, "TestPollThatNamesAnOrderEndsNoLaterLease",
+	},
+	{
 		"L2", "a holder goes on serving after its support has lapsed",
 		[]edit{{"internal/ranges/lease/quorum.go", "return now < c.Until && ts <= c.Ceiling", "return ts <= c.Ceiling"}},
 		storeTests, "TestCutOffHolderServesNoStaleRead",

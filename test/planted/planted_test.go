@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,10 +37,27 @@ func TestBugThatNoLongerAppliesSaysWhy(t *testing.T) {
 // The command tries all bugs. These few are worth their compile time in every run of the tests.
 func TestFailuresThatBiteAtScaleAreCaught(t *testing.T) {
 	short.Skip(t)
-	for _, b := range []bug{successorWritesBeneathRead, restoreIgnoresStatuses, restoreIgnoresIntroductions, rowLostBesideTombstones} {
+	trial, err := newTrial(t.TempDir(), []bug{successorWritesBeneathRead, restoreIgnoresStatuses, restoreIgnoresIntroductions, rowLostBesideTombstones})
+	require.NoError(t, err)
+	for id, b := range trial.bugs {
 		t.Run(b.name, func(t *testing.T) {
-			output, err := b.try(1)
+			output, err := trial.try(id, 1)
 			require.NoError(t, err, output)
 		})
 	}
+}
+
+// Otherwise one bug's test could fail for another, which shares its build.
+func TestBugThatIsNotChosenHasNoEffect(t *testing.T) {
+	short.Skip(t)
+	harmless := rowLostBesideTombstones
+	harmless.edits = slices.Clone(harmless.edits)
+	for i, e := range harmless.edits {
+		harmless.edits[i].new = "/**/" + e.old
+	}
+	trial, err := newTrial(t.TempDir(), []bug{rowLostBesideTombstones, harmless})
+	require.NoError(t, err)
+	require.Len(t, trial.shared, 2)
+	output, err := trial.try(1, 1)
+	require.EqualError(t, err, "the test passed", output)
 }

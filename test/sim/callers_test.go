@@ -154,6 +154,37 @@ func TestCallersRateHoldsThroughEachInterface(t *testing.T) {
 	})
 }
 
+// Bug 3120.
+func TestCallersRateHoldsOnAContendedKey(t *testing.T) {
+	withPartner(t, 3, func(p partner) {
+		ctx, key := p.within(time.Hour), []byte("a")
+		rewrite := func(db *waybill.DB) error {
+			return errorOf(db.Update(ctx, func(tx *waybill.Tx) error {
+				if _, err := tx.GetForUpdate(key); err != nil {
+					return err
+				}
+				return tx.Put(key, nil)
+			}))
+		}
+		var rivals sync.WaitGroup
+		var ended atomic.Bool
+		for range 16 {
+			rivals.Go(func() {
+				for sound := true; sound && !ended.Load(); {
+					sound = assert.NoError(p.t, rewrite(p.db))
+				}
+			})
+		}
+		db := p.client(ctx)
+		commits := p.perSecond(func() func() error { return func() error { return rewrite(db) } })
+		ended.Store(true)
+		rivals.Wait()
+		assert.Less(p.t, commits, 1.0*partnerRate)
+		assert.Greater(p.t, commits, partnerRate/5.0)
+		require.NoError(p.t, errorOf(db.Get(p.within(time.Second), key)))
+	})
+}
+
 func TestCallersScansCountByTheirRows(t *testing.T) {
 	withPartner(t, 1, func(p partner) {
 		const rows = 2000

@@ -12,13 +12,22 @@ import (
 )
 
 func TestTablesAndOwnIDsHaveFiveVotersAmongFiveZones(t *testing.T) {
-	inFiveZones := func(s stage) {
+	requireFiveUnasked(t, func(node int) string { return fmt.Sprint(node % 5) }, []int{1, 6}, []int{5})
+}
+
+func TestTablesAndOwnIDsHaveFiveVotersAmongFiveNodesWithoutZones(t *testing.T) {
+	requireFiveUnasked(t, func(int) string { return "" }, []int{1}, []int{4, 5})
+}
+
+// requireFiveUnasked has six nodes. The lost ones are a zone, if there are any, and five voters do not fit without those that are leaving.
+func requireFiveUnasked(t *testing.T, zoneOf func(node int) string, lost, leaving []int) {
+	inZones := func(s stage) {
 		s.bare = true
 		for i, m := range s.machines {
-			m.zone = fmt.Sprint(i % 5)
+			m.zone = zoneOf(i)
 		}
 	}
-	onPreparedStage(t, 6, inFiveZones, func(s stage) {
+	onPreparedStage(t, 6, inZones, func(s stage) {
 		requireVoters := func(want int) {
 			require.NoError(t, await(func() error {
 				for _, d := range append(s.rangesOfOwnIDs(), s.systemRange(keys.Systems.Start)) {
@@ -36,9 +45,10 @@ func TestTablesAndOwnIDsHaveFiveVotersAmongFiveZones(t *testing.T) {
 			require.NoError(t, errorOf(s.db.TxnStatus(s.within(10*time.Second), string(number()))))
 		}
 
-		// A zone is lost, and then another node crashes and returns. Then that is lost too.
-		s.node(1).crash()
-		s.node(6).crash()
+		// Beside the lost nodes, another crashes and returns. Then that is lost too.
+		for _, node := range lost {
+			s.node(node).crash()
+		}
 		time.Sleep(15 * time.Second)
 		s.node(2).crash()
 		s.node(2).start(0)
@@ -46,13 +56,15 @@ func TestTablesAndOwnIDsHaveFiveVotersAmongFiveZones(t *testing.T) {
 		requireOwnRangesServe()
 		s.node(2).crash()
 		requireOwnRangesServe()
-		for _, node := range []int{1, 2, 6} {
+		for _, node := range append(lost, 2) {
 			s.node(node).start(0)
 		}
 		s.requireServed("k")
 
-		require.NoError(t, s.db.Decommission(s.within(patience), 5, func(string) {}))
+		for _, node := range leaving {
+			require.NoError(t, s.db.Decommission(s.within(patience), node, func(string) {}))
+		}
 		requireVoters(3)
-		s.write(waybill.NewTxn().WithID("in four zones").Put([]byte("k"), nil))
+		s.write(waybill.NewTxn().WithID("with three").Put([]byte("k"), nil))
 	})
 }

@@ -70,6 +70,9 @@ func (s stage) spreadRanges() {
 // ownKey lies in the cluster's own tables. Unlike users' keys, those are served by a minority of the members (M1).
 var ownKey = keys.System("test", nil)
 
+// withThreeVoters lets a minority of five nodes be a majority of that range.
+func withThreeVoters(s stage) { s.limits.ThreeVoters = true }
+
 // ownNodes returns the nodes of that key's range.
 func (s stage) ownNodes() (nodes []int) {
 	resp, err := s.node(1).process.node.KV().Router().Do(s.within(patience), &wire.Request{Key: ownKey, Describe: &wire.Describe{}})
@@ -82,7 +85,7 @@ func (s stage) ownNodes() (nodes []int) {
 
 // They cannot tell their downtime from a jump of their clocks.
 func TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown(t *testing.T) {
-	onStage(t, 7, func(s stage) {
+	onPreparedStage(t, 7, withThreeVoters, func(s stage) {
 		s.spreadRanges()
 		first := s.ownNodes()
 		for _, m := range s.machines {
@@ -102,7 +105,7 @@ func TestNodesThatRestartBesideAnAbsentMajorityWaitForAsLongAsTheyWereDown(t *te
 
 // The other node has run throughout, and so knows how late it is.
 func TestNodeThatRestartsBesideAnAbsentMajorityTakesTheTimeFromOneThatStayedUp(t *testing.T) {
-	onStage(t, 5, func(s stage) {
+	onPreparedStage(t, 5, withThreeVoters, func(s stage) {
 		s.spreadRanges()
 		staying := s.ownNodes()[:2]
 		for i, m := range s.machines {
@@ -149,7 +152,7 @@ func TestNowCoversCommitsOfAPairThatWasAloneWithWrongClocks(t *testing.T) {
 }
 
 func requireNowCoversPair(t *testing.T, key []byte, nodesOfKey func(stage) []int, skew, lasting time.Duration) {
-	onStage(t, 5, func(s stage) {
+	onPreparedStage(t, 5, withThreeVoters, func(s stage) {
 		s.spreadRanges()
 		replicas := nodesOfKey(s)
 		pair, other := replicas[:2], s.node(replicas[2])

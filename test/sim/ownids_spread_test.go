@@ -30,7 +30,7 @@ func (s stage) rangesOfOwnIDs() (all []*wire.Descriptor) {
 
 // A cluster that has grown has its own IDs in one range, as has one that was upgraded.
 func TestLossOfTwoNodesStopsOnlyAShareOfOwnIDs(t *testing.T) {
-	onStage(t, 3, func(s stage) {
+	onPreparedStage(t, 3, withThreeVoters, func(s stage) {
 		const ids = 200
 		count := func(id int) error {
 			_, err := s.db.Exec(s.within(5*time.Second), waybill.NewTxn().WithID(fmt.Sprint(id)).Add([]byte("k"), 1))

@@ -14,8 +14,11 @@ import (
 
 // onStillStage is onStage for a test that places replicas, which the balancer would otherwise soon undo.
 func onStillStage(t *testing.T, nodes int, run func(s stage)) {
-	onPreparedStage(t, nodes, func(s stage) { s.limits.NoLevelling = true }, run)
+	onPreparedStage(t, nodes, stage.placeByHand, run)
 }
+
+// placeByHand leaves each range with three replicas, which stay where the scene puts them.
+func (s stage) placeByHand() { s.limits.NoLevelling, s.limits.ThreeVoters = true, true }
 
 // place moves replicas until every range's voters are on the stores that homes names, and on no others.
 func (s stage) place(homes func(*wire.Descriptor) []wire.StoreID) {

@@ -206,7 +206,7 @@ func TestRecoveryOutlivesCrashesAndRivals(t *testing.T) {
 
 // Three of seven nodes are lost. One range had no other, one has two of its five left, and one has lost only the half that split off.
 func TestRecoveryBringsBackEmptyCutAndWideRanges(t *testing.T) {
-	onPreparedStage(t, 7, func(s stage) { s.limits.NoLevelling, s.bare = true, true }, func(s stage) {
+	onPreparedStage(t, 7, func(s stage) { s.placeByHand(); s.bare = true }, func(s stage) {
 		s.deal([]string{"e", "s", "w", "x"})
 		s.setReplicas(waybill.Between("w", "x"), 5)
 		placeWith := func(homes map[string][]wire.StoreID) {
@@ -254,7 +254,7 @@ func TestRecoveryBringsBackEmptyCutAndWideRanges(t *testing.T) {
 
 // No lost node comes back. The power fails while the recovered ranges have one replica each, and an import is running at the second loss.
 func TestRecoveryIsFollowedByRepairAndByAnother(t *testing.T) {
-	onPreparedStage(t, 7, func(s stage) { s.limits.NoLevelling, s.bare = true, true }, func(s stage) {
+	onPreparedStage(t, 7, func(s stage) { s.placeByHand(); s.bare = true }, func(s stage) {
 		s.deal([]string{"a", "b", "c", "s", "t", "u"})
 		s.placeForLoss(false)
 		s.written("s/first")

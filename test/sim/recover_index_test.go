@@ -69,3 +69,45 @@ func TestIndexEndsAboveAnEarlierLookupsCommit(t *testing.T) {
 		require.GreaterOrEqual(t, ended.Timestamp, decided.Timestamp)
 	})
 }
+
+// Bug 3061. The entries lose their majority, so no node can end the index, and the range waits for as long as the scene likes.
+func TestStatusNamesARecoveredRangeThatAwaitsItsIndex(t *testing.T) {
+	onHitStage(t, false, func(s stage) {
+		s.ship(3, "Oslo", false)
+		s.createIndex(byDepot)
+		s.placeForLoss(false)
+		s.place(func(d *wire.Descriptor) (homes []wire.StoreID) {
+			if keys.Entries.Contains(d.Start) {
+				return []wire.StoreID{1, 2, 5}
+			}
+			for _, r := range d.Replicas {
+				homes = append(homes, r.Store)
+			}
+			return homes
+		})
+		require.NoError(t, s.awaitHealth())
+		router := s.node(1).process.node.KV().Router()
+		require.NoError(t, errorOf(router.Do(s.within(patience), &wire.Request{Key: keys.Entries.Start, TransferLease: &wire.TransferLease{Store: 1}})))
+		s.loseAfter(func() {})
+		heal := s.network.block([]path{{s.node(1).address, s.node(2).address}, {s.node(2).address, s.node(1).address}})
+		operator := s
+		db, err := waybill.Open(s.within(patience), s.endpoints()[2:3], waybill.WithDialer(s.network.open("operator").dial))
+		require.NoError(t, err)
+		defer db.Close()
+		for _, node := range []int{1, 2} { // The node that it asks must reach all others.
+			s.network.block([]path{{"operator", s.node(node).address}})
+		}
+		operator.db = db
+		recovered := aside(func() error { return errorOf(operator.tryRecovery()) })
+		for errorOf(describe(s.within(10*time.Millisecond), router, keys.User([]byte("s")))) != nil {
+			time.Sleep(time.Millisecond)
+		}
+		require.Error(t, errorOf(s.db.Get(s.within(100*time.Millisecond), []byte("s/0000"))))
+		require.Regexp(t, `wait in 1 range: range \d+ from "s".* lookups in the index "`+byDepot.Name, fmt.Sprint(s.status().Problems))
+		require.Contains(t, s.rangeOf("s").Problem, byDepot.Name)
+		heal()
+		require.NoError(t, recovered())
+		require.NotEmpty(t, s.valueOf("s/0000"))
+		require.NotContains(t, fmt.Sprint(s.status().Problems), "lookups")
+	})
+}

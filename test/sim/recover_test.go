@@ -26,7 +26,7 @@ var (
 
 // onHitStage also puts the cluster's own ranges on the lost nodes, if ownToo.
 func onHitStage(t *testing.T, ownToo bool, run func(s stage)) {
-	onPreparedStage(t, 6, func(s stage) { s.limits.NoLevelling, s.bare = true, true }, func(s stage) {
+	onPreparedStage(t, 6, func(s stage) { s.placeByHand(); s.bare = true }, func(s stage) {
 		s.deal([]string{"a", "b", "c", "s", "t", "u"})
 		s.placeForLoss(ownToo)
 		run(s)

@@ -153,12 +153,15 @@ func TestRejoinOutlastsAPowerCutAtAnyMoment(t *testing.T) {
 		for round, over := 0, false; !over; round++ {
 			site.promote(waybill.PromoteOptions{Mode: waybill.Drill})
 			site.fillRows("")
-			site.ship(10, "Riga", false)
+			shipped := site.ship(10, "Riga", false)
 			require.NoError(t, primary.put(fmt.Sprint("round ", round)))
 			var givenUp map[string]bool
 			givenUp, over = site.rejoinThrough(standbyURL, time.Duration(round)*20*time.Millisecond, stage.powerCut)
 			require.Len(t, givenUp, 610)
 			site.requireFollows(primary, standbyURL, since)
+			job, err := site.db.Job(site.within(patience), shipped)
+			require.NoError(t, err)
+			require.NoError(t, job.Err, "bug 3160: the import was taken for one that ranges have lost")
 			require.Less(t, round, 100)
 		}
 		require.NoError(t, site.awaitHealth())

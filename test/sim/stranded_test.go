@@ -96,7 +96,7 @@ func TestImportsAndRestoresOfOtherKeysGoOnBesideAStrandedPart(t *testing.T) {
 
 // X16: the import is large enough to split its range.
 func TestLargeImportGoesOnBetweenTheKeysOfAStrandedPart(t *testing.T) {
-	onPreparedStage(t, 5, func(s stage) { s.limits.NoLevelling, s.limits.Ingest.MinSplitBytes = true, 8<<10 }, func(s stage) {
+	onPreparedStage(t, 5, func(s stage) { s.placeByHand(); s.limits.Ingest.MinSplitBytes = 8 << 10 }, func(s stage) {
 		s.strandPart("b")
 		_, err := s.db.ImportRows(s.within(20*time.Second), func(yield func(waybill.Row, error) bool) {
 			for _, key := range numbered(200) {

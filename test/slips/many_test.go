@@ -60,41 +60,64 @@ func (r *run) call(ctx context.Context) call {
 	return c
 }
 
-// Two disks are destroyed under calls to all ranges. No call fails that needs no hit range, and every write is kept or was named as given up.
-func TestRecoveryAmongManyNodes(t *testing.T) {
-	if *manyNodes == 0 {
-		t.Skip("this takes minutes: give -many")
-	}
+// foundMany starts a cluster with manyRanges.
+func foundMany(t *testing.T, config dev.Config) *run {
 	binary := filepath.Join(t.TempDir(), "waybill")
 	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/waybill").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	r := &run{t: t, ctx: t.Context(), dice: rand.New(rand.NewPCG(uint64(*firstSeed), 0)), binary: binary, load: &load{}}
-	r.found(dev.Config{Nodes: *manyNodes})
+	r.found(config)
 	var bounds [][]byte
 	for i := range manyRanges {
 		bounds = append(bounds, []byte(rangeKey(i)))
 	}
 	require.NoError(t, r.db.Split(r.ctx, bounds...))
 	r.await("status")
+	return r
+}
 
-	var calls [manyCallers][]call
-	var calling sync.WaitGroup
-	ctx, stop := context.WithCancel(r.ctx)
-	defer calling.Wait()
-	defer stop()
+// keepCalling begins calls at a steady rate, so one that waits for a hit range holds up no other.
+func (r *run) keepCalling() (stop func() []call) {
 	var mu sync.Mutex
-	for i := range calls {
+	var calls []call
+	var calling sync.WaitGroup
+	ctx, cancel := context.WithCancel(r.ctx)
+	for range manyCallers {
 		calling.Go(func() {
-			pace.Every(ctx, 50*time.Millisecond, func() { // A call that waits for a hit range holds up no other.
+			pace.Every(ctx, 50*time.Millisecond, func() {
 				calling.Go(func() {
 					c := r.call(ctx)
 					mu.Lock()
 					defer mu.Unlock()
-					calls[i] = append(calls[i], c)
+					calls = append(calls, c)
 				})
 			})
 		})
 	}
+	return func() []call {
+		cancel()
+		calling.Wait()
+		return calls
+	}
+}
+
+func (r *run) allRows() map[string]string {
+	rows := map[string]string{}
+	for row, err := range r.db.Scan(r.ctx, waybill.Span{}) {
+		require.NoError(r.t, err)
+		rows[string(row.Key)] = string(row.Value)
+	}
+	return rows
+}
+
+// Two disks are destroyed under calls to all ranges. No call fails that needs no hit range, and every write is kept or was named as given up.
+func TestRecoveryAmongManyNodes(t *testing.T) {
+	if *manyNodes == 0 {
+		t.Skip("this takes minutes: give -many")
+	}
+	r := foundMany(t, dev.Config{Nodes: *manyNodes})
+	stop := r.keepCalling()
+	defer stop()
 	time.Sleep(20 * time.Second)
 	r.chooseLost()
 	for _, n := range r.lost {
@@ -118,8 +141,7 @@ func TestRecoveryAmongManyNodes(t *testing.T) {
 	r.start(r.lost...)
 	r.await("status")
 	t.Logf("%d ranges recovered in %v, and healthy %v later", len(recovery.Ranges), ended.Sub(began), time.Since(ended))
-	stop()
-	calling.Wait()
+	calls := stop()
 
 	ownIDsHit, hit := false, map[string]bool{}
 	for _, recovered := range recovery.Ranges {
@@ -130,13 +152,9 @@ func TestRecoveryAmongManyNodes(t *testing.T) {
 			}
 		}
 	}
-	rows := map[string]string{}
-	for row, err := range r.db.Scan(r.ctx, waybill.Span{}) {
-		require.NoError(t, err)
-		rows[string(row.Key)] = string(row.Value)
-	}
+	rows := r.allRows()
 	took, givenUp, served := map[string][]time.Duration{}, 0, ended
-	for _, c := range slices.Concat(calls[:]...) {
+	for _, c := range calls {
 		concerned := hit[c.keys[0][:4]] || hit[c.keys[1][:4]] || c.own && ownIDsHit
 		kept := [2]string{rows[c.keys[1]], rows[c.keys[0]]}
 		inDoubt := concerned && c.began.Before(ended) && (c.at == 0 || uint64(c.at) > recovery.Whole && uint64(c.at) <= recovery.DoubtUntil)

@@ -1,5 +1,7 @@
 /** A node that has a request speaks every 400 ms, so after this long it has missed two beats. */
 const quietMs = 900;
+/** While another node answers, a silent one keeps a request for only this share of the node timeout. */
+const shareIfAlone = 0.2;
 const probeMs = 1000;
 /** A node that answers, but is not ready, is passed over for this long. It may yet be the only one that can serve. */
 const grudgeMs = 10_000;
@@ -14,7 +16,9 @@ export class Node {
   lostAt?: number;
   /** Since when it has owed a sign of life. */
   askedAt?: number;
-  probing = false;
+  heardAt = -Infinity;
+  /** The probe that is under way. */
+  probe: Promise<boolean> | undefined;
 
   constructor(readonly url: URL) {}
 }
@@ -53,7 +57,7 @@ export class Nodes {
 
   heard(node: Node, checksStamps: boolean): void {
     node.askedAt = node.lostAt = undefined;
-    node.old = !checksStamps;
+    [node.heardAt, node.old] = [performance.now(), !checksStamps];
   }
 
   get onlyOldOnesAnswer(): boolean {
@@ -83,19 +87,32 @@ export class Nodes {
     for (const passed of inTurn.slice(0, inTurn.indexOf(this.current))) void this.probe(passed);
   }
 
-  /** Finds out whether a node is back, at no call's expense. */
-  private async probe(node: Node): Promise<void> {
-    if (node.probing) return;
-    node.probing = true;
+  /** Finds out whether a node answers no request while another does. */
+  async silentAlone(node: Node): Promise<boolean> {
+    const other = this.other(node);
+    const quiet = () => performance.now() - node.heardAt > quietMs;
+    return other !== undefined && quiet() && (await this.probe(other)) && quiet();
+  }
+
+  /** Finds out whether a node is ready, or is back, at no call's expense. */
+  private probe(node: Node): Promise<boolean> {
+    return (node.probe ??= this.askIfReady(node).finally(() => (node.probe = undefined)));
+  }
+
+  private async askIfReady(node: Node): Promise<boolean> {
     try {
       const response = await this.send(new URL("/ready", node.url), { redirect: "manual", signal: AbortSignal.timeout(probeMs) });
       const forgiven = response.ok || performance.now() - (node.lostAt ?? 0) > grudgeMs;
       if (forgiven) node.lostAt = undefined;
       await response.text();
+      return response.ok;
     } catch {
-      // It is still lost.
-    } finally {
-      node.probing = false;
+      return false;
     }
   }
+}
+
+/** How long a node may be silent while another answers. */
+export function patienceIfAlone(nodeTimeoutMs: number): number {
+  return Math.max(nodeTimeoutMs * shareIfAlone, quietMs);
 }

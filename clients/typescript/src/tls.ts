@@ -2,15 +2,9 @@ import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { join } from "node:path";
-import { Readable } from "node:stream";
 import { type ConnectionOptions, connect, createSecureContext, type DetailedPeerCertificate, type PeerCertificate, type SecureContext, type TLSSocket } from "node:tls";
 import { invalid } from "./error.js";
-
-/** What the client's own fetch takes besides. */
-export interface ConnectingInit extends RequestInit {
-  /** Is called once the request has a connection whose handshake is over. */
-  onConnect?: () => void;
-}
+import { fetchThrough } from "./http.js";
 
 /** Returns a function that reads the certificates in a directory. It parses them, which is slow, only if they have changed. */
 function certsIn(dir: string): () => SecureContext {
@@ -77,21 +71,5 @@ export function fetchWithCerts(dir: string): typeof fetch {
   const agent = Object.assign(new Agent({ keepAlive: true, timeout: 60_000 }), {
     createConnection: (options: ConnectionOptions) => connectToNode({ ...options, secureContext: certs() }, dir),
   });
-  return (url, init?: ConnectingInit) =>
-    new Promise((resolve, reject) => {
-      const options = { agent, method: init?.method, headers: init?.headers as Record<string, string> };
-      const call = request(url as URL, options, (reply) => {
-        try {
-          const headers = reply.headers as Record<string, string>;
-          resolve(new Response(Readable.toWeb(reply) as ReadableStream, { status: reply.statusCode, headers }));
-        } catch (error) {
-          reject(error);
-        }
-      });
-      // After a whole answer this does nothing, so the connection is kept.
-      init?.signal?.addEventListener("abort", () => call.destroy(init.signal?.reason), { once: true });
-      const connected = () => init?.onConnect?.();
-      call.once("socket", (socket) => (call.reusedSocket ? connected() : socket.once("secureConnect", connected)));
-      call.on("error", reject).end(init?.body);
-    });
+  return fetchThrough(request, agent);
 }

@@ -1,11 +1,13 @@
+import { Alarm } from "./alarm.js";
 import { clusterHeader, explain, findCluster, notANode, withAdvice } from "./cluster.js";
 import { checkFields, type Json } from "./data.js";
 import { Deadline, longestTimerMs } from "./deadline.js";
 import { type ErrorFields, invalid, isCode, NoAnswer, passes, Unchecked, WaybillError } from "./error.js";
 import { Hedger } from "./hedger.js";
-import { type Node, Nodes } from "./nodes.js";
+import { fetchForWaits, type OwnInit } from "./http.js";
+import { type Node, Nodes, patienceIfAlone } from "./nodes.js";
 import { Stamps } from "./stamps.js";
-import { type ConnectingInit, fetchWithCerts } from "./tls.js";
+import { fetchWithCerts } from "./tls.js";
 import { RequestSpan } from "./tracing.js";
 import { Turns } from "./turns.js";
 
@@ -24,6 +26,8 @@ const findingSlackMs = 150;
 /** The time between a node's beats during a wait. */
 const waitBeatMs = 3000;
 
+const newline = 0x0a;
+
 /** Why a request is stopped: for its caller's reasons, or for its node's. */
 const [timeUp, silent] = [new Error("the call's time is up"), new Error("it is silent")];
 
@@ -32,7 +36,7 @@ export interface ClientOptions {
   cluster?: string;
   /** Bounds each call with all its retries, and each step of a scan. 30 s by default. */
   timeoutMs?: number;
-  /** How long a node may stay silent before the next is tried, which gets longer. 5 s by default. */
+  /** How long a node may stay silent before the next is tried, which gets longer. 5 s by default, and a fifth of that while another answers. */
   nodeTimeoutMs?: number;
   /** Turns on TLS, with a directory from `waybill cert create`. */
   certsDir?: string;
@@ -89,7 +93,7 @@ export class Transport {
       throw invalid("certsDir goes with neither http:// addresses nor a fetch of your own");
     }
     const send = certsDir === undefined ? options.fetch : fetchWithCerts(certsDir);
-    this.fetch = async (url, init) => this.note(await (send ?? fetch)(url, init));
+    this.fetch = async (url, init?: OwnInit) => this.note(await (send ?? (init?.takeBeat && (url as URL).protocol === "http:" ? fetchForWaits : fetch))(url, init));
     this.nodes = new Nodes(urls, this.fetch);
     this.hedger = new Hedger(this.nodes);
     this.handshakes = certsDir === undefined ? undefined : new Turns(handshakesAtOnce);
@@ -148,22 +152,27 @@ export class Transport {
     const stop = new AbortController();
     const cancel = () => stop.abort(timeUp);
     signal?.addEventListener("abort", cancel);
-    const silenceMs = this.nodeTimeoutMs + graceMs + (waits ? waitBeatMs : 0);
+    const extraMs = graceMs + (waits ? waitBeatMs : 0);
+    const silenceMs = this.nodeTimeoutMs + extraMs;
     // Unlike the spaces within a stream of lines, the beats before it show no progress.
     let beating = false;
-    const within = <T>(step: Promise<T>) => unlessStopped(step, stop, Math.min(silenceMs, leftMs(beating)), leftMs(beating) < silenceMs ? timeUp : silent);
     let node: Node | undefined;
+    const holds = async () => node !== undefined && this.nodes.silentAlone(node);
+    const alarm = new Alarm(stop, { afterMs: patienceIfAlone(this.nodeTimeoutMs) + extraMs, holds, why: silent });
+    const heard = () => (leftMs(beating) < silenceMs ? alarm.set(leftMs(beating), timeUp) : alarm.set(silenceMs, silent));
+    const within = <T>(step: Promise<T>) => (heard(), alarm.unlessStopped(step));
     let endHandshake: (() => void) | undefined;
-    let reader: ReadableStreamDefaultReader<string> | undefined;
+    let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
     let sent = false;
     let waitingSince: number | undefined;
     const span = path === "/v1/get" && body === "{}" ? undefined : RequestSpan.start(path); // A greeting is meant to be refused.
     try {
-      if (!this.cluster && this.nodes.all.length > 1) await unlessStopped(this.find(deadline), stop, deadline.leftMs + findingSlackMs, timeUp);
+      if (!this.cluster && this.nodes.all.length > 1) await alarm.set(deadline.leftMs + findingSlackMs, timeUp).unlessStopped(this.find(deadline));
       endHandshake = await this.handshakes?.take(Math.min(deadline.leftMs, longestTimerMs), signal);
       deadline.check();
       const expected = this.cluster;
-      const init: ConnectingInit = {
+      let response: Response | undefined;
+      const init: OwnInit = {
         method: "POST",
         headers: {
           "Content-Type": "application/json",
@@ -178,22 +187,30 @@ export class Transport {
         redirect: "manual",
         signal: stop.signal,
         ...(endHandshake && { onConnect: () => ((sent = true), endHandshake!()) }),
+        ...(waits && { takeBeat: () => response !== undefined && !this.missedRecovery(response) && (heard(), true) }),
       };
       [node, sent, waitingSince] = [this.nodes.pick(), !endHandshake, performance.now()];
       const first = this.fetch(new URL(path, node.url), init);
-      let response: Response;
       if (alone && this.nodes.all.length > 1) [node, response] = await within(this.hedger.race(node, first, (to) => this.hedge(new URL(path, to.url), init)));
       else response = await within(first);
-      reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+      reader = response.body!.getReader();
       if (response.headers.has(clusterHeader)) this.nodes.heard(node, response.headers.has(stampsHeader));
       this.checkCluster(node, expected, response);
       beating = response.headers.get("content-type") === "application/json";
       let unfinished = "";
-      for (let chunk; !(chunk = await within(reader.read())).done; ) {
-        this.checkHistory(response);
-        const texts = (unfinished + chunk.value).split("\n");
-        unfinished = texts.pop()!;
-        if (texts.length > 0) [waitingSince, beating] = [undefined, false];
+      const decoder = new TextDecoder();
+      const readLine = async (from: ReadableStreamDefaultReader<Uint8Array>, of: Response) => {
+        for (let chunk; !(chunk = await from.read()).done; heard()) {
+          if (this.missedRecovery(of)) throw new Error("it has missed a recovery that this client has seen");
+          unfinished += decoder.decode(chunk.value, { stream: true });
+          if (chunk.value.includes(newline)) return true;
+        }
+        unfinished += decoder.decode();
+        return false;
+      };
+      while (await within(readLine(reader, response))) {
+        const texts = unfinished.split("\n");
+        [unfinished, waitingSince, beating] = [texts.pop()!, undefined, false];
         for (const text of texts) {
           const line = parse(text, response);
           span?.takeTimes(line);
@@ -217,9 +234,9 @@ export class Transport {
     }
   }
 
-  private async hedge(url: URL, init: ConnectingInit): Promise<Response> {
+  private async hedge(url: URL, init: OwnInit): Promise<Response> {
     const onConnect = await this.handshakes?.take(longestTimerMs, init.signal!);
-    const own: ConnectingInit = { ...init, ...(onConnect && { onConnect }) };
+    const own: OwnInit = { ...init, ...(onConnect && { onConnect }) };
     return this.fetch(url, own).finally(onConnect);
   }
 
@@ -244,10 +261,8 @@ export class Transport {
   }
 
   /** A lost node cannot refuse a request that was sent before the recovery was seen. */
-  private checkHistory({ status, headers }: Response): void {
-    if (headers.get(clusterHeader) !== this.cluster) return;
-    const givenUp = Number(headers.get(givenUpHeader));
-    if (givenUp < this.mostGivenUp && status < 500) throw new Error("it has missed a recovery that this client has seen");
+  private missedRecovery({ status, headers }: Response): boolean {
+    return headers.get(clusterHeader) === this.cluster && Number(headers.get(givenUpHeader)) < this.mostGivenUp && status < 500;
   }
 
   /** Passes over a node that has refused a request because it belongs to another cluster, unless all do. */
@@ -265,21 +280,6 @@ function urlsOf(endpoints: string[], scheme: string): URL[] {
   const texts = Array.isArray(endpoints) ? endpoints.map((e) => (typeof e !== "string" ? "" : e.includes("://") ? e : `${scheme}://${e}`)) : [];
   if (texts.length === 0 || !texts.every((text) => URL.canParse(text))) throw invalid("list the HTTP address of at least one node, as HOST:PORT or as a URL");
   return texts.map((text) => new URL(text));
-}
-
-/** Waits for a step, and stops it after a time. It does not count on fetch, whose bodies can miss an abort, to end the step. */
-function unlessStopped<T>(step: Promise<T>, stop: AbortController, ms: number, why: Error): Promise<T> {
-  const timer = setTimeout(() => stop.abort(why), Math.min(ms, longestTimerMs));
-  let fail!: () => void;
-  return new Promise<T>((resolve, reject) => {
-    step.then(resolve, reject);
-    fail = () => reject(stop.signal.reason);
-    if (stop.signal.aborted) fail();
-    stop.signal.addEventListener("abort", fail);
-  }).finally(() => {
-    clearTimeout(timer);
-    stop.signal.removeEventListener("abort", fail);
-  });
 }
 
 class NotUpgraded extends WaybillError {}

@@ -77,14 +77,21 @@ test("refusals do not send calls back to a node that hangs", async () => {
   assert.deepEqual(asked, ["hung", "b", "c", "b", "c", "b"]);
 });
 
-// Bug 1370.
+const keepsCounts: typeof fetch = async (url) => {
+  const { host, pathname } = url as URL;
+  if (host === "cut-off" && pathname === "/v1/count") return new Promise(() => {});
+  return new Response('{"timestamp":"1","rows":1}\n', { headers: { "waybill-cluster": "1" } });
+};
+
+// Bug 2967.
+test("a silent node is left well before the node timeout while another answers", async () => {
+  const client = new Client(["cut-off", "sound"], { cluster: "1", timeoutMs: 4000, nodeTimeoutMs: 5000, fetch: keepsCounts });
+  assert.equal(await client.count({}), 1);
+});
+
+// Bug 1370. Even a fifth of this node timeout outlasts the call.
 test("a node that uses up a call's time is left, though it answers others", async () => {
-  const send: typeof fetch = async (url) => {
-    const { host, pathname } = url as URL;
-    if (host === "cut-off" && pathname === "/v1/count") return new Promise(() => {});
-    return new Response('{"timestamp":"1","rows":1}\n', { headers: { "waybill-cluster": "1" } });
-  };
-  const client = new Client(["cut-off", "sound"], { cluster: "1", timeoutMs: 2000, fetch: send });
+  const client = new Client(["cut-off", "sound"], { cluster: "1", timeoutMs: 2000, nodeTimeoutMs: 25_000, fetch: keepsCounts });
   await Promise.all([assert.rejects(client.count({}), { code: "unavailable" }), client.now()]);
   assert.equal(await client.count({}), 1);
 });

@@ -106,6 +106,8 @@ func Check(m *chainpb.Manifest) error {
 		return damaged("has an impossible scope")
 	case (m.Link == 0 || len(m.Replaces) > 0) && (len(m.Parent) > 0 || len(Minus(scope, introduced)) > 0):
 		return damaged("is not a full backup")
+	case len(m.Replaces) > 0 && len(m.Replaces) != sha256.Size:
+		return damaged("does not have the hash of the link that it replaces")
 	case len(m.Joined) > 0 && (m.First == 0 || m.First >= m.Link || len(m.Joined) != Run{m.First, m.Link}.Len()*sha256.Size):
 		return damaged("does not have the hashes of the links that it joins")
 	case !slices.IsSortedFunc(m.Ledger, compareOutcomes):

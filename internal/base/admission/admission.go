@@ -21,6 +21,7 @@ const fewRows = 32
 // Controller is a node's one budget. It is safe for concurrent use.
 type Controller struct {
 	Callers Callers
+	Spare   Spare
 	garbage garbage
 	grantor
 	limit Cost
@@ -34,9 +35,10 @@ type Controller struct {
 func NewController(limit Cost) *Controller {
 	c := &Controller{limit: Cost{cmp.Or(limit.Calls, DefaultLimit.Calls), cmp.Or(limit.Bytes, DefaultLimit.Bytes), cmp.Or(limit.Rows, DefaultLimit.Rows)}}
 	c.garbage.behind, c.Callers.loaded = collectorBehind, c.Loaded
+	c.Spare.idle, c.Callers.idle = cores.Idle, cores.Idle
 	c.budget.limit, c.setLoad = c.limit, c.noteLoad
 	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), cores.Available())), c.limit.Calls/2))
-	c.credit.Store(uint32(c.regulator.credit()))
+	c.publish()
 	return c
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Order is how a sender treats the new calls that find no credit.
+// Order is how a sender treats the new calls that find no credit. Each is more drastic than the one before.
 type Order uint8
 
 const (

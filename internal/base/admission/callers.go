@@ -14,6 +14,12 @@ const (
 	// A new call waits for its name's turn for longestWait at most, beside up to mostWaiting others.
 	longestWait = 2 * time.Second
 	mostWaiting = 2048
+	// A caller without credit hears of a refusal only after refusalDelay, if its patience is patientFrom or more. A refusal costs as much
+	// as a get, and the caller would use its place for the next at once. Beyond mostDelayed a second for a name, it is told at once.
+	refusalDelay, patientFrom = longestWait, 2 * longestWait
+	mostDelayed               = 16 << 10
+	// Begun work is free for a name that takes longestDebt to make up for what it has done, so that it cannot shut the name out for long.
+	longestDebt = 10 * time.Second
 	// A name that has been quiet may use rateBurst's worth of its rate at once.
 	rateBurst = 100 * time.Millisecond
 	// The senders of a name with a limit have credit for creditTime's worth of it, so the rest of its calls wait in them.
@@ -35,6 +41,7 @@ var (
 type Callers struct {
 	ruled  atomic.Bool
 	loaded func() bool
+	idle   func() float64
 
 	mu     sync.Mutex
 	names  map[string]*caller
@@ -53,7 +60,9 @@ type caller struct {
 	rule        *api.CallerRule
 	rate, share bucket
 	waiting     int
-	seen        time.Time
+	// delayed counts the refusals that are told late.
+	delayed bucket
+	seen    time.Time
 	// now is what it has done in this period, and last in the one before.
 	now, last activity
 }
@@ -73,7 +82,7 @@ type Work struct {
 	Patience time.Duration
 	// Hedge marks the second copy of a read that is late elsewhere.
 	Hedge bool
-	// From may be nil.
+	// From is nil for a caller that takes no credit.
 	From *Sender
 }
 
@@ -112,7 +121,7 @@ func (c *Callers) SetRules(rules []*api.CallerRule) {
 
 // named needs c.mu.
 func (c *Callers) named(name string, now time.Time) *caller {
-	c.shares.step(now, c.names, c.loaded())
+	c.shares.step(now, c.names, c.loaded, c.idle)
 	n := c.names[name]
 	if n == nil && len(c.names) >= mostNames {
 		name, n = "", c.names[""]
@@ -134,8 +143,11 @@ func (c *Callers) count(n *caller, from *Sender) {
 }
 
 func (n *caller) charge(now time.Time, calls, rows int) {
-	n.rate.take(now, rows)
-	n.share.take(now, rows)
+	for _, b := range [...]bucket{n.rate, n.share} {
+		if b.wait(now) <= longestDebt {
+			b.take(now, rows)
+		}
+	}
 	n.now.calls, n.now.rows, n.Rows = n.now.calls+calls, n.now.rows+rows, n.Rows+uint64(rows)
 }
 
@@ -153,14 +165,15 @@ func (c *Callers) TryGets(name string, gets int, from *Sender) bool {
 	return true
 }
 
-// Turn charges a name for a call, and returns how long that must wait before it starts. A call that is refused costs the name nothing.
+// Turn charges a name for a call, and returns how long that must wait before it starts. A call that is refused costs the name nothing,
+// and is to wait as long before it is told.
 func (c *Callers) Turn(name string, w Work) (wait time.Duration, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, rows := time.Now(), max(w.Rows, 1)
 	n := c.named(name, now)
 	// The first copy may be late because its name is held back there.
-	if w.Hedge && (n.rate.limit() > 0 || n.rule.GetPriority() == api.CallerRule_LOW || !n.share.has(now, 1)) {
+	if w.Hedge && (n.rate.limit() > 0 || n.isLow() || !n.share.has(now, 1)) {
 		return 0, errNoHedge
 	}
 	c.count(n, w.From)
@@ -172,9 +185,9 @@ func (c *Callers) Turn(name string, w Work) (wait time.Duration, _ error) {
 		if wait = max(forRate, forShare); wait > 0 && (wait > most || n.waiting >= mostWaiting) {
 			n.Refused++
 			if forRate >= forShare {
-				return 0, errOverRate
+				return n.delayOfRefusal(now, w), errOverRate
 			}
-			return 0, errOverShare
+			return n.delayOfRefusal(now, w), errOverShare
 		}
 	}
 	n.charge(now, 1, rows)
@@ -187,6 +200,18 @@ func (c *Callers) Turn(name string, w Work) (wait time.Duration, _ error) {
 		})
 	}
 	return wait, nil
+}
+
+func (n *caller) delayOfRefusal(now time.Time, w Work) time.Duration {
+	if w.From != nil || w.Patience != 0 && w.Patience < patientFrom {
+		return 0
+	}
+	n.delayed.set(now, mostDelayed, time.Second)
+	if !n.delayed.has(now, 1) {
+		return 0
+	}
+	n.delayed.take(now, 1)
+	return refusalDelay
 }
 
 // Scanned charges a name's rate for the rows that a scan has given, and returns how long it takes to make up for them.
@@ -211,11 +236,11 @@ func (c *Callers) Rate(name string) uint32 {
 	return 0
 }
 
-// Credit returns the most that one of a name's senders is to be granted.
+// Credit returns the most that one of a name's senders is to be granted in a lane.
 func (c *Callers) Credit(name string) Credit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shares.step(time.Now(), c.names, c.loaded())
+	c.shares.step(time.Now(), c.names, c.loaded, c.idle)
 	n := c.names[name]
 	if n == nil {
 		return MaxCredit

@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/tallowmere/waybill/internal/base/cores"
 )
 
 // Credit is how many calls a sender may have unanswered at a node, in units of 1/OneCall. With less than one call,
@@ -20,9 +22,6 @@ const (
 	// With credit c under one call, calls start pauseUnit * (1/c - 1) apart.
 	pauseUnit = 20 * time.Millisecond
 )
-
-// Weight returns how many calls a request of some size counts as.
-func Weight(bytes int) int { return 1 + bytes/bytesPerCall }
 
 func (c Credit) pause() time.Duration {
 	if c >= OneCall {
@@ -42,72 +41,127 @@ const (
 	decay      = 0.95
 	headroom   = 4
 	leastShare = 4
+	// Commits that wait for something other than the node's cores leave each sender keptCalls, or its share if that is less.
+	keptCalls = 32
 	// A sender tells its use only when it sends, which one without credit cannot. So what it has told lasts for a while,
 	// or a stall would pass for an idle moment, and the next cut would start from nothing.
 	busiestHalfLife = 400 * time.Millisecond
 )
 
-// regulator sets the one credit that a node grants each of its senders. Those who want less use less, so the
+// regulator sets the credit that a node grants each of its senders alike. Those who want less use less, so the
 // busiest are held back first, and equally. It has no lock and no clock.
 type regulator struct {
 	targets   [queues]target
 	tolerance tolerance
-	// burst is the calls that all senders together may send to a node that has been idle.
+	// burst is the calls that all senders together may send in one lane to a node that has been idle.
 	burst   float64
 	senders int
+	lanes   [Lanes]laneCredit
+	load    float64
+	idle    func() float64
+}
+
+// laneCredit is the credit of one lane.
+type laneCredit struct {
 	// calls is the credit, and busiest the most that a sender has used of late.
 	calls, busiest float64
-	load           float64
+}
+
+// pressure is a queue's load, less what is tolerated.
+type pressure struct {
+	share float64
+	// lag is how long work takes in the queue.
+	lag time.Duration
+}
+
+func greater(p, q pressure) pressure {
+	if q.share > p.share {
+		return q
+	}
+	return p
 }
 
 func newRegulator(burst int64) regulator {
-	return regulator{targets: targets, tolerance: tolerance{limit: fullTolerance}, burst: float64(burst), calls: float64(burst)}
+	r := regulator{targets: targets, tolerance: tolerance{limit: fullTolerance, idle: 1, idleOfLate: 1}, burst: float64(burst), idle: cores.Idle}
+	for l := range r.lanes {
+		r.lanes[l].calls = r.burst
+	}
+	return r
 }
 
-func (r *regulator) credit() Credit {
-	return Credit(min(max(r.calls*float64(OneCall), 1), float64(MaxCredit)))
+func (r *regulator) credits() (c Credits) {
+	for l, a := range r.lanes {
+		c[l] = Credit(min(max(a.calls*float64(OneCall), 1), float64(MaxCredit)))
+	}
+	return c
 }
 
-// wanted is where credit goes while the load is low.
-func (r *regulator) wanted() float64 {
-	return min(max(r.burst/float64(max(r.senders, 1)), leastShare, headroom*r.busiest), float64(MaxCredit/OneCall))
+// wanted is where a lane's credit goes while the load is low.
+func (r *regulator) wanted(a laneCredit) float64 {
+	return min(max(r.share(), headroom*a.busiest), float64(MaxCredit/OneCall))
 }
+
+// share is each sender's part of the burst.
+func (r *regulator) share() float64 { return max(r.burst/float64(max(r.senders, 1)), leastShare) }
 
 func (r *regulator) addSenders(n int) {
 	r.senders += n
-	r.calls = min(r.calls, r.wanted())
+	for l, a := range r.lanes {
+		r.lanes[l].calls = min(a.calls, r.wanted(a))
+	}
 }
 
 // resting reports whether further periods without work would change nothing.
 func (r *regulator) resting() bool {
-	return r.load == 0 && r.tolerance.limit == fullTolerance && r.calls == r.wanted() && headroom*r.busiest < r.calls
+	for _, a := range r.lanes {
+		if a.calls != r.wanted(a) || headroom*a.busiest >= a.calls {
+			return false
+		}
+	}
+	return r.load == 0 && r.tolerance.limit == fullTolerance
 }
 
 // endPeriod is told what the queues did in the time that has passed, and the most credit that a sender used.
-func (r *regulator) endPeriod(passed time.Duration, samples [queues]sample, busiest int) {
-	r.load, r.busiest = 0, max(float64(busiest), r.busiest*halved(passed, busiestHalfLife))
-	heldBack := r.busiest > r.calls/2
-	r.tolerance.update(samples[Commits], passed, heldBack)
+func (r *regulator) endPeriod(passed time.Duration, samples [queues]sample, busiest Weights) {
+	var heldBack [Lanes]bool
+	for l := range r.lanes {
+		a := &r.lanes[l]
+		a.busiest = max(float64(busiest[l]), a.busiest*halved(passed, busiestHalfLife))
+		heldBack[l] = a.busiest > a.calls/2
+	}
+	r.tolerance.update(samples[Commits], passed, heldBack[Writes], r.idle())
 	tolerated := [queues]time.Duration{Commits: min(r.tolerance.limit, mostTolerated)}
-	// The pressure is the load, less what is tolerated. Bulk work gives way to all of the load.
-	var pressure float64
-	var lag time.Duration
+	var pressures [queues]pressure
+	r.load = 0 // Bulk work gives way to all of it, tolerated or not.
 	for q, s := range samples {
 		t := &r.targets[q]
-		t.learn(s, passed, heldBack)
+		t.learn(s, passed, heldBack[Writes] || heldBack[Reads])
 		r.load = max(r.load, t.load(s, passed, 0))
-		if p := t.load(s, passed, tolerated[q]); p > pressure {
-			pressure, lag = p, s.typical
-		}
+		pressures[q] = pressure{t.load(s, passed, tolerated[q]), s.typical}
 	}
-	switch wanted := r.wanted(); {
-	case pressure > 1:
+	// Fewer reads make commits quicker only if those are late for lack of cores. Cached gets are in no queue, so they can cause that unseen.
+	crowded := pressure{min(pressures[Commits].share, r.tolerance.starvation()), pressures[Commits].lag}
+	writes := &r.lanes[Writes]
+	had := writes.calls
+	for l, commits := range [Lanes]pressure{Writes: pressures[Commits], Reads: crowded} {
+		a := &r.lanes[l]
+		a.follow(greater(pressures[Batches], commits), r.wanted(*a), passed)
+	}
+	// No cut shortens a wait for some ranges' slow followers, so it would go on until the other ranges had no commits either.
+	if pressures[Batches].share <= 1 && r.tolerance.waitsElsewhere(samples[Commits]) {
+		writes.calls = max(writes.calls, min(had*maxGrowth, keptCalls, r.share()))
+	}
+}
+
+func (a *laneCredit) follow(p pressure, wanted float64, passed time.Duration) {
+	switch {
+	case p.share > 1:
 		// A long queue shows the effect of a cut only after as long, and must not be cut for all that time.
-		r.calls = min(r.calls, max(r.busiest, 1)) * math.Pow(pressure, -min(gain, float64(passed)/float64(lag)))
-		r.calls = max(r.calls, 1/float64(OneCall))
-	case r.calls < wanted:
-		r.calls = min(r.calls*min(math.Pow(pressure, -gain), maxGrowth), wanted)
+		a.calls = min(a.calls, max(a.busiest, 1)) * math.Pow(p.share, -min(gain, float64(passed)/float64(p.lag)))
+		a.calls = max(a.calls, 1/float64(OneCall))
+	case a.calls < wanted:
+		a.calls = min(a.calls*min(math.Pow(p.share, -gain), maxGrowth), wanted)
 	default:
-		r.calls = max(r.calls*decay, wanted)
+		a.calls = max(a.calls*decay, wanted)
 	}
 }

@@ -34,7 +34,7 @@ func TestBacklogDrainsAtFullSpeedThoughCommitsAreLate(t *testing.T) {
 
 func TestStuckCommitsDoNotKeepCreditLow(t *testing.T) {
 	m := newModel(16, 4*time.Millisecond)
-	m.regulator.calls = 1
+	m.regulator.lanes[Writes].calls = 1
 	for range 5000 {
 		m.meter.enter()
 	}
@@ -64,9 +64,9 @@ func TestNodeThatIsShortOfCoresToleratesNoLateCommits(t *testing.T) {
 	cuts := func(timerLate ...time.Duration) (cut bool) {
 		r := newRegulator(100)
 		for _, late := range append(make([]time.Duration, time.Second/period), timerLate...) {
-			r.calls = 100
-			r.endPeriod(period+late, [queues]sample{Commits: {served: 100, pending: 200, typical: 50 * time.Millisecond}}, 100)
-			cut = cut || r.calls < 100
+			r.lanes[Writes].calls = 100
+			r.endPeriod(period+late, [queues]sample{Commits: {served: 100, pending: 200, typical: 50 * time.Millisecond}}, Weights{Writes: 100})
+			cut = cut || r.lanes[Writes].calls < 100
 		}
 		return cut
 	}

@@ -16,8 +16,8 @@ const (
 // grantor runs a regulator on the clock, for as long as there is work. Callers take none of its locks.
 type grantor struct {
 	meters  [queues]meter
-	credit  atomic.Uint32
-	busiest atomic.Uint32
+	credits [Lanes]atomic.Uint32
+	busiest [Lanes]atomic.Int32
 	timing  atomic.Bool
 	// setLoad is told the load after each period.
 	setLoad func(float64)
@@ -27,8 +27,17 @@ type grantor struct {
 	began     time.Time
 }
 
-// Credit returns what each sender is granted now.
-func (g *grantor) Credit() Credit { return Credit(g.credit.Load()) }
+// Credits returns what each sender is granted now.
+func (g *grantor) Credits() Credits {
+	return Credits{Writes: Credit(g.credits[Writes].Load()), Reads: Credit(g.credits[Reads].Load())}
+}
+
+// publish needs g.mu.
+func (g *grantor) publish() {
+	for l, credit := range g.regulator.credits() {
+		g.credits[l].Store(uint32(credit))
+	}
+}
 
 // AddSender counts one more sender, until remove is called.
 func (g *grantor) AddSender() (remove func()) {
@@ -39,16 +48,18 @@ func (g *grantor) AddSender() (remove func()) {
 func (g *grantor) addSenders(n int) {
 	g.mu.Lock()
 	g.regulator.addSenders(n)
-	g.credit.Store(uint32(g.regulator.credit()))
+	g.publish()
 	g.mu.Unlock()
 	g.keepTime()
 }
 
 // NoteUse is told how many calls a sender has in flight.
-func (g *grantor) NoteUse(calls uint32) {
-	if calls > g.busiest.Load() {
-		g.busiest.Store(calls) // a race loses one report of many
-		g.keepTime()
+func (g *grantor) NoteUse(inFlight Weights) {
+	for l, calls := range inFlight {
+		if calls > g.busiest[l].Load() {
+			g.busiest[l].Store(calls) // a race loses one report of many
+			g.keepTime()
+		}
 	}
 }
 
@@ -90,8 +101,8 @@ func (g *grantor) endPeriod() {
 	}
 	g.mu.Lock()
 	r := &g.regulator
-	r.endPeriod(time.Since(g.began), samples, int(g.busiest.Swap(0)))
-	g.credit.Store(uint32(r.credit()))
+	r.endPeriod(time.Since(g.began), samples, Weights{Writes: g.busiest[Writes].Swap(0), Reads: g.busiest[Reads].Swap(0)})
+	g.publish()
 	load, resting := r.load, r.resting()
 	g.mu.Unlock()
 	g.setLoad(load)

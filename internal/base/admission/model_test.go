@@ -33,6 +33,8 @@ type model struct {
 	timerLate   func() time.Duration
 	// held, if set, is asked in each millisecond whether the node's answers wait, as for followers that do not run.
 	held func() bool
+	// worked counts the calls that have been served since the timer was set.
+	worked int
 }
 
 type sender struct {
@@ -56,8 +58,9 @@ type tally struct {
 func newModel(senders int, delay time.Duration) *model {
 	m := &model{rand: rand.New(rand.NewPCG(1, 2)), delay: delay, regulator: newRegulator(1024)}
 	m.regulator.addSenders(senders)
+	m.regulator.idle = func() float64 { return 1 - float64(m.worked)/float64(capacity*(m.now-m.began)/time.Millisecond) }
 	for range senders {
-		m.senders = append(m.senders, &sender{Window: NewWindow[*call](m.regulator.credit(), func() time.Duration { return m.now })})
+		m.senders = append(m.senders, &sender{Window: NewWindow[*call](m.regulator.credits()[Writes], func() time.Duration { return m.now })})
 	}
 	return m
 }
@@ -93,6 +96,7 @@ func (m *model) run(d time.Duration, perMilli int) tally {
 			m.call(m.senders[m.rand.IntN(len(m.senders))], m.stage)
 		}
 		for range min(capacity, len(m.queue)) {
+			m.worked++
 			m.queue[0].answers = m.now + m.delay
 			m.answered, m.queue = append(m.answered, m.queue[0]), m.queue[1:]
 		}
@@ -112,7 +116,7 @@ func (m *model) answer() {
 		m.meter.leave(c.entered)
 		m.meter.add(m.now - c.sent)
 		c.from.Release(1)
-		c.from.Grant(m.regulator.credit())
+		c.from.Grant(m.regulator.credits()[Writes])
 		m.count.served, m.count.longest = m.count.served+1, max(m.count.longest, m.now-c.made)
 		if m.now-c.made <= 50*time.Millisecond {
 			m.count.timely++
@@ -132,8 +136,8 @@ func (m *model) answer() {
 
 func (m *model) tick() {
 	if passed := m.now - m.began; passed >= period+m.late {
-		m.regulator.endPeriod(passed, [queues]sample{Commits: m.meter.take()}, m.busiest)
-		if m.busiest, m.began = 0, m.now; m.timerLate != nil {
+		m.regulator.endPeriod(passed, [queues]sample{Commits: m.meter.take()}, Weights{Writes: int32(m.busiest)})
+		if m.busiest, m.worked, m.began = 0, 0, m.now; m.timerLate != nil {
 			m.late = m.timerLate()
 		}
 	}

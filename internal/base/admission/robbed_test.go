@@ -46,7 +46,7 @@ func TestBacklogIsServedQuicklyThoughAnswersComeInSpells(t *testing.T) {
 
 func TestCutAfterAStallStartsFromTheCreditThatWasInUse(t *testing.T) {
 	r := newRegulator(100)
-	r.endPeriod(period, [queues]sample{Commits: {served: 100, pending: 100, typical: 10 * time.Millisecond}}, 100)
-	r.endPeriod(period, [queues]sample{Commits: {served: 5, pending: 100, typical: 300 * time.Millisecond}}, 0)
-	assert.InDelta(t, 85, r.calls, 10)
+	r.endPeriod(period, [queues]sample{Commits: {served: 100, pending: 100, typical: 10 * time.Millisecond}}, Weights{Writes: 100})
+	r.endPeriod(period, [queues]sample{Commits: {served: 5, pending: 100, typical: 300 * time.Millisecond}}, Weights{})
+	assert.InDelta(t, 85, r.lanes[Writes].calls, 10)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -40,6 +41,8 @@ func weightOf(p api.CallerRule_Priority) float64 {
 type division struct {
 	// level is in rows a second. Zero means no limit.
 	level float64
+	// spare also limits each name of low priority while another name calls, to what keeps cores idle (see spare.go). Zero means no limit.
+	spare float64
 	// edge is the level at which the node last became loaded.
 	edge   float64
 	loaded bool
@@ -50,20 +53,24 @@ type division struct {
 }
 
 // step ends the period if its time is up.
-func (s *division) step(now time.Time, names map[string]*caller, loaded bool) {
+func (s *division) step(now time.Time, names map[string]*caller, isLoaded func() bool, idle func() float64) {
 	passed := now.Sub(s.began)
 	if passed < sharePeriod {
 		return
 	}
 	s.began, s.periods = now, s.periods+1
-	var active int
-	var total, weights, greediest float64
+	var active, activeLow int
+	var total, weights, greediest, greediestLow float64
+	loaded := isLoaded()
 	for name, n := range names {
 		n.last, n.now = n.now, activity{}
 		switch quiet := now.Sub(n.seen); {
 		case quiet < activeFor:
 			used, weight := float64(n.last.rows)/passed.Seconds(), weightOf(n.rule.GetPriority())
 			active, total, weights, greediest = active+1, total+used, weights+weight, max(greediest, used/weight)
+			if n.isLow() {
+				activeLow, greediestLow = activeLow+1, max(greediestLow, used)
+			}
 		case quiet > forgetAfter && n.rule == nil:
 			delete(names, name)
 		}
@@ -89,7 +96,31 @@ func (s *division) step(now time.Time, names map[string]*caller, loaded bool) {
 		s.level *= shareGrowth
 	}
 	s.loaded = loaded
+	if activeLow == 0 || activeLow == active {
+		s.spare = 0
+	} else {
+		s.followIdle(spareFactor(idle()), greediestLow, max(s.peak/weights, 1))
+	}
 	for _, n := range names {
-		n.share.set(now, s.level*weightOf(n.rule.GetPriority()), shareBurst)
+		limit := s.level * weightOf(n.rule.GetPriority())
+		if n.isLow() && s.spare > 0 {
+			limit = min(cmp.Or(limit, s.spare), s.spare)
+		}
+		n.share.set(now, limit, shareBurst)
 	}
 }
+
+// followIdle moves the limit of the names of low priority, of which the greediest has used so much.
+func (s *division) followIdle(factor, used, least float64) {
+	unused := s.spare == 0 || used < s.spare/unusedLevel
+	switch {
+	case !unused:
+		s.spare = max(s.spare*factor, least)
+	case factor < 1:
+		s.spare = max(used*factor, least)
+	default:
+		s.spare = 0
+	}
+}
+
+func (n *caller) isLow() bool { return n.rule.GetPriority() == api.CallerRule_LOW }

@@ -42,6 +42,9 @@ func Unmask(text string) string {
 	return out.String()
 }
 
+// brailleBlank is printable, and looks like a space.
+const brailleBlank = '\u2800'
+
 func hidden(r rune) bool {
-	return !strconv.IsPrint(r) || unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
+	return !strconv.IsPrint(r) || r == brailleBlank || unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
 }

@@ -17,6 +17,7 @@ func TestQuoteShowsNoKeyAsAnother(t *testing.T) {
 		"\u212b":          `"\u212b"`,
 		"a\u034fb":        `"a\u034fb"`,
 		"a\u3164":         `"a\u3164"`,
+		"a\u2800":         `"a\u2800"`,
 		"a\ufe0f":         `"a\ufe0f"`,
 		"a\u202eb":        `"a\u202eb"`,
 		"a\u00a0b":        `"a\u00a0b"`,

@@ -7,11 +7,9 @@ const (
 	wastedShare = 0.45
 	// That average is over about this many gaps.
 	averagedGaps = 16
-	// They are also given up once sameGaps of the last comparedGaps have ended with the same number of calls under way. The
+	// They are also given up once half of the last comparedGaps have ended with the same number of calls under way. The
 	// others end while some callers are between an answer and their next call.
-	comparedGaps, sameGaps = 32, 16
-	// hastySameGaps takes its place in a hasty trial.
-	hastySameGaps = 9
+	comparedGaps = 32
 	// They are tried again after a rest, which doubles each time that they prove no better.
 	firstRest, longestRest = 250 * time.Millisecond, 30 * time.Second
 )
@@ -24,9 +22,6 @@ const (
 //
 // It is not safe for concurrent use. Times are monotonic.
 type Gaps struct {
-	// Hasty gives them up on less evidence, and so now and then for independent arrivals. It is for gaps that save little.
-	Hasty bool
-
 	wasted float64
 	calls  [comparedGaps]int
 	// left counts the gaps since the last rest.
@@ -43,16 +38,13 @@ func (g *Gaps) Left(began, lastArrival, ended time.Duration, calls int) {
 	wasted := float64(ended-max(lastArrival, began)) / float64(max(ended-began, 1))
 	g.wasted += (wasted - g.wasted) / averagedGaps
 	g.left++
-	same, enough := 0, sameGaps
-	if g.Hasty {
-		enough = hastySameGaps
-	}
+	same := 0
 	for _, earlier := range g.calls[:min(g.left, comparedGaps)] {
 		if earlier == calls {
 			same++
 		}
 	}
-	if g.wasted < wastedShare && same < enough {
+	if g.wasted < wastedShare && same < comparedGaps/2 {
 		return
 	}
 	if g.left > 16*averagedGaps {

@@ -12,10 +12,9 @@ const gap = 2 * time.Millisecond
 
 // shareInGaps runs a queue for ten minutes, and returns the share of them that it spent in gaps.
 // arrivals gives how long before a gap's end its last call came, and how many were under way.
-func shareInGaps(arrivals func() (time.Duration, int)) float64 { return shareIn(Gaps{}, arrivals) }
-
-func shareIn(g Gaps, arrivals func() (time.Duration, int)) float64 {
+func shareInGaps(arrivals func() (time.Duration, int)) float64 {
 	const total = 10 * time.Minute
+	var g Gaps
 	var spent time.Duration
 	for now := time.Duration(0); now < total; now += gap {
 		if g.Worthwhile(now) {
@@ -49,11 +48,4 @@ func TestCallersThatWaitForAnswersSoonLoseNothing(t *testing.T) {
 func TestCallersShowInTheirNumberThoughSomeAreOftenBetweenCalls(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	require.Less(t, shareInGaps(func() (time.Duration, int) { return 300 * time.Microsecond, 16 - max(random.IntN(10)-5, 0) }), 0.005)
-}
-
-func TestHastyTrialFindsCallersByAThirdOfTheGapsAndSparesMostArrivals(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	require.Less(t, shareIn(Gaps{Hasty: true}, func() (time.Duration, int) { return 0, 16 - max(random.IntN(12)-3, 0) }), 0.005)
-	// Independent arrivals vary by the root of their number.
-	require.Greater(t, shareIn(Gaps{Hasty: true}, func() (time.Duration, int) { return 0, int(36 + 6*random.NormFloat64()) }), 0.95)
 }

@@ -2,6 +2,7 @@
 package pace
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 )
@@ -16,8 +17,11 @@ const (
 // Pacer tells the one goroutine that sends a queue when to send it.
 //
 // A packet costs as much as dozens of reads, so batches must grow with the load. The sender may hold a batch until it is as
-// large as the last, or leave a gap of a fixed length. Neither helps callers that wait for each answer: see [Gaps].
+// large as the last, or leave a gap of a fixed length. Neither helps callers that wait for each answer: see [Holds] and [Gaps].
 type Pacer struct {
+	// Phase is random, unless it is set before the first pause.
+	Phase time.Duration
+
 	queued chan struct{} // the queue is not empty
 	ripe   chan struct{} // it should be held no longer
 	fill   atomic.Int64  // the length at which it is ripe
@@ -30,7 +34,10 @@ type Pacer struct {
 
 // New returns a pacer that holds a batch for at most limit.
 func New(limit time.Duration) *Pacer {
-	p := &Pacer{limit: limit, full: fullBatch, queued: make(chan struct{}, 1), ripe: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+	p := &Pacer{
+		Phase: rand.N(time.Second), limit: limit, full: fullBatch,
+		queued: make(chan struct{}, 1), ripe: make(chan struct{}, 1), timer: time.NewTimer(time.Hour),
+	}
 	p.timer.Stop()
 	return p
 }
@@ -55,11 +62,12 @@ func (p *Pacer) Wait(done <-chan struct{}) bool {
 }
 
 // Hold waits until the queue is as long as the last batch, or until is ready, but only up to the pacer's limit after that batch.
-// It reports whether the whole time has passed, and something has come meanwhile.
-func (p *Pacer) Hold(until <-chan struct{}) bool {
-	left := p.limit - time.Since(p.lastSent)
+// It returns how long it has waited.
+func (p *Pacer) Hold(until <-chan struct{}) time.Duration {
+	began := time.Now()
+	left := p.limit - began.Sub(p.lastSent)
 	if left <= 0 {
-		return false
+		return 0
 	}
 	p.timer.Reset(left)
 	defer p.timer.Stop()
@@ -67,20 +75,24 @@ func (p *Pacer) Hold(until <-chan struct{}) bool {
 	case <-p.ripe:
 	case <-until:
 	case <-p.timer.C:
-		return len(p.queued) > 0
 	}
-	return false
+	return time.Since(began)
 }
 
 // Pause lets the queue grow for about a gap after the last batch, unless it fills up. It reports whether
 // anything came meanwhile, and the whole time has passed.
 //
 // Gaps end at their multiples on the wall clock. So a late timer does not lengthen the next one, and the batches of
-// many senders find their receiver awake.
-func (p *Pacer) Pause(gap time.Duration) bool {
+// many senders find their receiver awake. If they are to be apart, each ends later by the pacer's phase.
+func (p *Pacer) Pause(gap time.Duration, apart bool) bool {
+	var phase time.Duration
+	if apart {
+		phase = p.Phase
+	}
 	p.fill.Store(int64(p.full))
 	defer p.fill.Store(0)
-	p.timer.Reset(min(time.Until(p.lastSent.Add(gap/4).Truncate(gap).Add(gap)), gap+gap/4))
+	end := p.lastSent.Add(gap/4 - phase).Truncate(gap).Add(gap + phase)
+	p.timer.Reset(min(time.Until(end), gap+gap/4))
 	defer p.timer.Stop()
 	select {
 	case <-p.ripe:

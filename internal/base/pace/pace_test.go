@@ -19,14 +19,14 @@ func TestHoldEndsOnceABatchIsAsLargeAsTheLast(t *testing.T) {
 			for i := range length {
 				p.Added(i + 1)
 			}
-			whole := p.Hold(nil)
-			require.Equal(t, time.Since(began) == limit, whole)
+			took := p.Hold(nil)
+			require.Equal(t, time.Since(began), took)
 			require.True(t, p.Wait(nil))
 			p.Taken(length)
 			return time.Since(began)
 		}
 		require.Zero(t, held(20)+held(20), "the same callers came back")
 		require.Equal(t, limit, held(3), "fewer came back")
-		require.False(t, p.Hold(nil), "none came back")
+		require.Equal(t, limit, p.Hold(nil), "none came back")
 	})
 }

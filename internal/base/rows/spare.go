@@ -36,7 +36,7 @@ const bulkBytes = 4<<20 + 64<<10
 
 var bulkSpares = sync.Pool{New: func() any { return new([bulkBytes]byte) }}
 
-// A huge spare has room for a block of a restore's sheets.
+// A huge spare has room for a block of a restore's sheets, which may be 8, 12 or 16 MiB.
 const hugeBytes = 16<<20 + 256<<10
 
 var hugeSpares slab.Large[[hugeBytes]byte]
@@ -46,7 +46,7 @@ func Bulk(size int) []byte {
 	switch {
 	case bulkBytes/2 < size && size <= bulkBytes:
 		return bulkSpares.Get().(*[bulkBytes]byte)[:0]
-	case hugeBytes/2 < size && size <= hugeBytes:
+	case hugeBytes/3 < size && size <= hugeBytes:
 		return hugeSpares.Get()[:0]
 	}
 	return make([]byte, 0, size)

@@ -24,7 +24,7 @@ const rereadAfter = time.Minute
 var unwatched = retry.Policy{First: 2 * time.Millisecond, Max: period}
 
 // Wait returns a key's first version after a time. It waits out outages until ctx ends. If quit closes first,
-// it returns nil, but only once a read has shown that there is none.
+// it returns nil, but only once a later read has shown that there is none.
 func (w *Waits) Wait(ctx context.Context, db *kv.DB, req *api.WaitRequest, quit <-chan struct{}) (*api.Version, error) {
 	key := keys.User(req.Key)
 	if err := kv.CheckKey(key); err != nil {
@@ -44,13 +44,15 @@ func (w *Waits) Wait(ctx context.Context, db *kv.DB, req *api.WaitRequest, quit 
 		}
 	}()
 	for tries := 0; ; {
-		if v, err := f.firstVersion(ctx); v != nil || err != nil {
-			return v, err
-		}
+		// A read that began any earlier may have missed a version.
+		last := false
 		select {
 		case <-quit:
-			return nil, nil
+			last = true
 		default:
+		}
+		if v, err := f.firstVersion(ctx); v != nil || err != nil || last {
+			return v, err
 		}
 		pause, ended := rereadAfter+rand.N(rereadAfter), (<-chan struct{})(nil)
 		if standing != nil {

@@ -3,6 +3,7 @@ package feed_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
@@ -204,5 +206,37 @@ func TestWaitsMissNothingWhileLeasesMove(t *testing.T) {
 			c.gets(got, want[i])
 			time.Sleep(time.Duration(i%7) * time.Millisecond)
 		}
+	}
+}
+
+// lateConn passes on all that it receives late.
+type lateConn struct{ net.Conn }
+
+func (c lateConn) Read(p []byte) (int, error) {
+	defer time.Sleep(50 * time.Millisecond)
+	return c.Conn.Read(p)
+}
+
+// Bug 3122. The timeouts end during each of the wait's first reads.
+func TestWaitGivesAVersionThatCameJustBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1)
+	far := must(waybill.Open(c.ctx, c.Endpoints(), waybill.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := socket.Dial(ctx, address)
+		return lateConn{conn}, err
+	})))
+	defer far.Close()
+	const ahead = 20 * time.Millisecond
+	last := c.put(key(1), "first")
+	for timeout := ahead; timeout < 20*ahead; timeout += ahead {
+		done, after, began := make(chan waited, 1), last.Timestamp, time.Now()
+		go func() {
+			row, err := far.Wait(c.ctx, key(1), after, waybill.WaitOptions{Timeout: timeout})
+			done <- waited{row, err}
+		}()
+		time.Sleep(timeout - ahead)
+		last = c.put(key(1), timeout.String())
+		require.Less(t, time.Since(began), timeout)
+		c.gets(done, last)
 	}
 }

@@ -5,9 +5,7 @@ package indexing
 
 import (
 	"bytes"
-	"encoding/json"
 	"slices"
-	"unsafe"
 
 	"github.com/tidwall/gjson"
 
@@ -20,20 +18,29 @@ import (
 // MaxFieldBytes limits a row's fields in one index, as they are encoded.
 const MaxFieldBytes = 1024
 
+// usualFields are sought with no allocation.
+const usualFields = 4
+
 // endOfFields sorts below every type's byte.
 const endOfFields = 0
 
 // Append appends a row's entry, or nothing if the row has none. It fails with INVALID for a row that cannot be indexed.
 func Append(dst []byte, x *wire.Index, key, value []byte) ([]byte, error) {
-	if !x.Covers(key) || !isObject(value) {
+	if !x.Covers(key) {
 		return dst, nil
 	}
-	object := gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value)))
+	searches := make([]jsonfield.Search, 0, usualFields)
+	for _, path := range x.Fields {
+		searches = append(searches, jsonfield.Search{Path: path})
+	}
+	if !jsonfield.Find(value, searches) {
+		return dst, nil
+	}
 	entry := keys.AppendIndex(dst, x.Prefix, x.Id)
 	head := len(entry)
 	var refusal error
-	for _, path := range x.Fields {
-		field, err := jsonfield.Find(object, path)
+	for i, path := range x.Fields {
+		field, err := searches[i].Found, searches[i].Err
 		if err == nil && !isScalar(field) {
 			return dst, nil
 		}
@@ -71,19 +78,6 @@ func RowOf(entry []byte) []byte {
 		return nil
 	}
 	return slices.Concat(keys.Users.Start, prefix, rest[1:])
-}
-
-// isObject leaves a long value to the standard library, whose check is slower but needs no stack for deep nesting.
-func isObject(value []byte) bool {
-	const shallowBytes = 10_000
-	switch text := bytes.TrimLeft(value, " \t\r\n"); {
-	case len(text) == 0 || text[0] != '{':
-		return false
-	case len(text) <= shallowBytes:
-		return gjson.ValidBytes(text)
-	default:
-		return json.Valid(text)
-	}
 }
 
 func isScalar(v gjson.Result) bool { return v.Type != gjson.Null && v.Type != gjson.JSON }

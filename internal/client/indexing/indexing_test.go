@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/jsonfield"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -106,7 +107,7 @@ func TestOnlyValidJSONIsAnObject(t *testing.T) {
 	pieces := rapid.SampledFrom([]string{"{", "}", "[", "]", `"a":`, `"a"`, ",", "1", "0", "-", ".", "e", "+", "true", "nul", " ", "\n", `"\`, `u12`, `"`, "\x00", "\xff"})
 	rapid.Check(t, func(t *rapid.T) {
 		value := []byte(`{"a":` + strings.Join(rapid.SliceOfN(pieces, 0, 5).Draw(t, "pieces"), "") + "}")
-		require.Equal(t, json.Valid(value), isObject(value), "%q", value)
+		require.Equal(t, json.Valid(value), jsonfield.Find(value, nil), "%q", value)
 	})
 }
 

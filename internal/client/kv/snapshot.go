@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 var (
@@ -139,7 +140,11 @@ func (tx *Tx) readFresh(fresh bool, build func(at, uncertainUntil hlc.Timestamp)
 	// Moving just above the uncertain version could chase a hot key for ever. A read of the present
 	// is certain at once.
 	if lacksRows(resp) {
-		if resp, err = router.Do(tx.ctx, build(0, 0)); err != nil {
+		ctx := tx.ctx
+		if !tx.readOnly && !tx.begun() {
+			ctx = route.MayWrite(ctx)
+		}
+		if resp, err = router.Do(ctx, build(0, 0)); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -39,6 +39,7 @@ func TestWhichCallersLeaveGaps(t *testing.T) {
 				s.link.session.Store(s)
 				(*r.links.Load())[1] = s.link
 				s.gap.Store(int64(c.asked))
+				r.batcher.pacer.Phase = 0
 				time.Sleep(time.Until(time.Now().Truncate(c.period).Add(c.period))) // Gaps end at such times.
 				defer time.Sleep(2 * c.period)                                      // for the last one
 				period := func(i int) {
@@ -70,12 +71,46 @@ func TestWhichCallersLeaveGaps(t *testing.T) {
 	}
 }
 
+func TestOnlyARouterThatSendsCrowdsKeepsItsGapsApart(t *testing.T) {
+	const gap, phase = 4 * time.Millisecond, 1300 * time.Microsecond
+	for callsPerGap, wanted := range map[float64]time.Duration{5: 0, 20: phase} {
+		bubble.Test(t, func(t *testing.T) {
+			var sentAt atomic.Int64
+			s := unattendedSession(t, packetClock{&sentAt})
+			r := s.link.router
+			s.link.session.Store(s)
+			(*r.links.Load())[1] = s.link
+			s.gap.Store(int64(gap))
+			r.batcher.pacer.Phase = phase
+			go r.batcher.run(t.Context())
+			defer time.Sleep(2 * gap)
+			random := rand.New(rand.NewPCG(1, 2))
+			for range int(40 * callsPerGap) {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(gap) / callsPerGap))
+				w := r.waiters.Get().(*waiter)
+				w.setGet([]byte("k"), 0, 0, table.Hint{})
+				s.enqueue(w)
+			}
+			synctest.Wait()
+			last := time.Unix(0, sentAt.Load())
+			require.Equal(t, wanted, last.Sub(last.Truncate(gap)))
+		})
+	}
+}
+
+type packetClock struct{ last *atomic.Int64 }
+
+func (c packetClock) Write(p []byte) (int, error) {
+	c.last.Store(time.Now().UnixNano())
+	return len(p), nil
+}
+
 func TestOnlyIndependentCallersAreHeldForACrowd(t *testing.T) {
 	// The node answers all that it has once in each readTime.
 	const callers, readTime = 16, 100 * time.Microsecond
-	start := func(t *testing.T) (call func(), sent *atomic.Int64) {
+	start := func(t *testing.T) (call func(), s *session, sent *atomic.Int64) {
 		sent = &atomic.Int64{}
-		s := unattendedSession(t, packetCounter{sent})
+		s = unattendedSession(t, packetCounter{sent})
 		r := s.link.router
 		s.link.session.Store(s)
 		(*r.links.Load())[1] = s.link
@@ -92,33 +127,70 @@ func TestOnlyIndependentCallersAreHeldForACrowd(t *testing.T) {
 			w.setGet([]byte("k"), 0, 0, table.Hint{})
 			s.enqueue(w)
 			<-w.ended
-		}, sent
+		}, s, sent
 	}
 	t.Run("callers that wait", func(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
-			call, _ := start(t)
+			call, s, _ := start(t)
 			defer time.Sleep(wideHold)
 			var waited time.Duration
 			// They come all together, and then fewer of them, as when some are in a commit.
-			for round := range 200 {
+			for round, timed, settled := 0, 0, time.Now().Add(300*time.Millisecond); timed < 50; round++ {
 				began := time.Now()
 				var calls sync.WaitGroup
 				for range callers - round%2*3 {
 					calls.Go(call)
 				}
 				calls.Wait()
-				if round >= 150 {
-					waited = max(waited, time.Since(began))
+				if began.After(settled) {
+					waited, timed = max(waited, time.Since(began)), timed+1
 				}
 			}
 			require.LessOrEqual(t, waited, 2*readTime)
+
+			own := 0
+			for range 2 * (ownSends + 1) {
+				before := s.link.router.batcher.lastAdded.Load()
+				call()
+				if s.link.router.batcher.lastAdded.Load() == before {
+					own++
+				}
+			}
+			require.Equal(t, 2*ownSends, own, "so few callers send their own calls")
+		})
+	})
+	t.Run("callers that wait, and fill each batch", func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
+			call, _, _ := start(t)
+			defer time.Sleep(wideHold)
+			// One call in sixteen is followed by a pause, as long as a commit would take. Held, all would wait for that.
+			const pause, settling, timed = time.Millisecond, 500 * time.Millisecond, 200 * time.Millisecond
+			var calls sync.WaitGroup
+			var count atomic.Int64
+			began := time.Now()
+			for caller := range callers {
+				calls.Go(func() {
+					for i := caller; time.Since(began) < settling+timed; i++ {
+						call()
+						if i%callers == 0 {
+							time.Sleep(pause)
+						}
+						if time.Since(began) > settling {
+							count.Add(1)
+						}
+					}
+				})
+			}
+			calls.Wait()
+			unheld := callers * timed / (readTime + pause/callers)
+			require.Greater(t, count.Load(), int64(unheld*3/4))
 		})
 	})
 	t.Run("independent callers", func(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
-			call, sent := start(t)
+			call, _, sent := start(t)
 			defer time.Sleep(wideHold)
-			const count = 5000
+			const count = 50_000 // over half a second, of which a trial without holds takes 16 ms
 			var calls sync.WaitGroup
 			random := rand.New(rand.NewPCG(1, 2))
 			for range count {

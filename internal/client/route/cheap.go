@@ -15,7 +15,9 @@ const (
 type callers struct {
 	calls, others atomic.Uint32
 	sampledAt     atomic.Int64
-	ticked        uint32 // calls, as the router's ticker last saw it
+	// The router's ticker keeps calls and others as it last saw them, and so does the last sample with others.
+	ticked, tickedOthers uint32
+	sampledOthers        atomic.Uint32
 }
 
 // noteCall counts a client's call, whose caller may then have to help.
@@ -26,7 +28,9 @@ func (s *session) noteCall(reads bool, now time.Duration) {
 	}
 	calls := c.calls.Add(1)
 	if calls%sampleCalls == 0 {
-		others, took := c.others.Swap(0), now-time.Duration(c.sampledAt.Swap(int64(now)))
+		others := c.others.Load()
+		others -= c.sampledOthers.Swap(others)
+		took := now - time.Duration(c.sampledAt.Swap(int64(now)))
 		s.setCheap(others <= sampleCalls-cheapReads && took < sampleTime)
 	}
 	if calls%callersPerHelp == 0 {
@@ -40,8 +44,8 @@ func (s *session) setCheap(cheap bool) {
 	s.queueMu.Lock()
 	defer s.queueMu.Unlock()
 	if cheap {
-		s.credit.Within(nil)
+		s.credit.within(nil)
 	} else {
-		s.credit.Within(&process)
+		s.credit.within(&process)
 	}
 }

@@ -17,7 +17,7 @@ func (c *company) count(now time.Duration, calls int) {
 	c.at = now
 }
 
-// expected reports whether a gap is likely to gather two calls for each of some nodes.
-func (c *company) expected(gap time.Duration, nodes int) bool {
-	return c.calls*float64(gap)/float64(companyTime) >= float64(2*nodes)
+// expected reports whether a gap is likely to gather so many calls.
+func (c *company) expected(gap time.Duration, calls int) bool {
+	return c.calls*float64(gap)/float64(companyTime) >= float64(calls)
 }

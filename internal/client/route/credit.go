@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -28,18 +29,36 @@ var (
 
 // backlog is the state of all of a router's calls that wait for credit. The router's ticker owns it.
 type backlog struct {
-	admission.Backlog
+	// writes is judged by itself too, or an excess of transactions would be lost among the reads that are served.
+	// Judging each lane only by itself would take twice as long to find an excess of both.
+	all, writes admission.Backlog
+	// flows is what the windows have done in this tick.
+	flows [admission.Lanes]admission.Flow
 	stuck atomic.Bool
 	// failover is set by calls that find a range's holder out of reach, or without its lease.
 	failover atomic.Bool
 }
 
-func (b *backlog) tick(now time.Duration, flow admission.Flow) {
+// tick comes after that of each window. It reports whether there is no backlog.
+func (b *backlog) tick(now time.Duration) (gone bool) {
 	if b.failover.Swap(false) {
-		b.NoteFailover()
+		b.all.NoteFailover()
+		b.writes.NoteFailover()
 	}
-	b.Tick(now, flow)
-	b.stuck.Store(b.Stuck())
+	flow := b.flows[admission.Writes].Plus(b.flows[admission.Reads])
+	b.all.Tick(now, flow)
+	b.writes.Tick(now, b.flows[admission.Writes])
+	b.stuck.Store(b.all.Stuck() || b.writes.Stuck())
+	clear(b.flows[:])
+	return flow.Waiting == 0 && b.order(admission.Writes) == admission.OldestFirst
+}
+
+// order is taken up only by those of a lane's windows whose queues are standing.
+func (b *backlog) order(l admission.Lane) admission.Order {
+	if l == admission.Reads {
+		return b.all.Order()
+	}
+	return max(b.all.Order(), b.writes.Order())
 }
 
 // AdmitTransaction fails with OVERLOADED while the transactions that have begun keep piling up. A transaction
@@ -89,18 +108,45 @@ func (c *call) stage(ctx context.Context) admission.Stage {
 // usesCredit is false for the pages of long reads. They wait at their node, and leave all of a window to other calls.
 func usesCredit(req *wire.Request) bool { return req.UsesCredit() && !req.LongRead() }
 
-// weightOf returns how much credit a request of some size uses.
-func weightOf(req *wire.Request, size int) int {
-	if !usesCredit(req) {
-		return 0
-	}
-	return admission.Weight(size)
+type mayWriteKey struct{}
+
+// MayWrite returns the context for the first read of a transaction that may write, which waits for the credit of commits.
+func MayWrite(ctx context.Context) context.Context {
+	return context.WithValue(ctx, mayWriteKey{}, true)
 }
 
-// credit is a router's window at one node. Its owner has a lock for it.
+// inLaneOf moves the weight of such a read.
+func inLaneOf(ctx context.Context, w admission.Weights) admission.Weights {
+	if w.Lane() == admission.Reads && ctx.Value(mayWriteKey{}) != nil {
+		return admission.Weights{admission.Writes: w[admission.Reads]}
+	}
+	return w
+}
+
+// weightOf returns how much credit a request of some size uses.
+func weightOf(req *wire.Request, size int) admission.Weights {
+	switch {
+	case !usesCredit(req):
+		return admission.Weights{}
+	case req.Commit != nil || req.Refresh != nil || req.Get.GetLockOwner() != 0 || req.Scan.GetLockOwner() != 0:
+		return admission.Writes.Weight(size)
+	}
+	return admission.Reads.Weight(size)
+}
+
+// creditsOf returns what a batch grants, which is zero if nothing has changed.
+func creditsOf(news *wire.ResponseBatch) admission.Credits {
+	return admission.Credits{admission.Writes: admission.Credit(news.Credit), admission.Reads: admission.Credit(cmp.Or(news.ReadCredit, news.Credit))}
+}
+
+// credit is a router's windows at one node, one for each lane. Its owner has a lock for it.
 type credit struct {
+	windows [admission.Lanes]window
+	router  *Router
+}
+
+type window struct {
 	*admission.Window[*waiter]
-	router *Router
 	// resume has the owner call ready, once a pause is over.
 	resume *time.Timer
 	// admitted has a client's owner pass on to the window what the process has admitted, and call ready.
@@ -122,68 +168,121 @@ func (r *Router) admit(stage admission.Stage) error {
 	return nil
 }
 
-func newCredit(r *Router, granted admission.Credit, resume func()) credit {
-	c := credit{Window: admission.NewWindow[*waiter](granted, r.mono), router: r, resume: time.AfterFunc(time.Hour, resume)}
-	c.resume.Stop()
+func newCredit(r *Router, granted admission.Credits, resume func()) credit {
+	c := credit{router: r}
+	for l := range c.windows {
+		c.windows[l] = window{Window: admission.NewWindow[*waiter](granted[l], r.mono), resume: time.AfterFunc(time.Hour, resume)}
+		c.windows[l].resume.Stop()
+	}
 	return c
 }
 
+func (c *credit) inFlight() (w admission.Weights) {
+	for l := range w {
+		w[l] = int32(c.windows[l].InFlight())
+	}
+	return w
+}
+
+func (c *credit) grant(granted admission.Credits) {
+	for l, credit := range granted {
+		c.windows[l].Grant(credit)
+	}
+}
+
+func (c *credit) release(weight admission.Weights) {
+	for l, calls := range weight {
+		c.windows[l].Release(int(calls))
+	}
+}
+
+// Try counts a copy as sent if it need not wait.
+func (c *credit) Try(weight admission.Weights, stage admission.Stage) bool {
+	l := weight.Lane()
+	return c.windows[l].Try(int(weight[l]), stage)
+}
+
+// Remove takes out and returns the waiting copies that match.
+func (c *credit) Remove(match func(*waiter) bool) (removed []*waiter) {
+	for _, w := range c.windows {
+		removed = append(removed, w.Remove(match)...)
+	}
+	return removed
+}
+
+// within makes the windows a process's, or undoes that.
+func (c *credit) within(p *admission.Process) {
+	for _, w := range c.windows {
+		w.Within(p)
+	}
+}
+
 // offer reports whether a copy is to be sent now. Otherwise it waits, or has its reply.
-func (c credit) offer(w *waiter) bool {
-	verdict := c.Offer(w, w.weight, w.stage)
+func (c *credit) offer(w *waiter) bool {
+	l := w.weight.Lane()
+	window := &c.windows[l]
+	verdict := window.Offer(w, int(w.weight[l]), w.stage)
 	switch verdict {
 	case admission.Wait:
 		probeWaited.Hit()
 		w.short.Store(true)
-		c.arrange()
+		window.arrange()
 	case admission.Shed:
 		w.shed()
 	}
-	c.ask()
+	window.ask()
 	return verdict == admission.Send
 }
 
 // ready appends the copies that need wait no longer, and gives back those whose leases have left meanwhile. Sent and
 // redirected, each would cost many times what it does in a batch, so the longer a backlog, the slower it would be served.
-func (c credit) ready(to []*waiter) []*waiter {
-	for w, ok := c.Next(); ok; w, ok = c.Next() {
-		if !c.router.outdated(w.to) {
-			to = append(to, w)
-			continue
+func (c *credit) ready(to []*waiter) []*waiter {
+	for l := range c.windows {
+		window := &c.windows[l]
+		for w, ok := window.Next(); ok; w, ok = window.Next() {
+			if !c.router.outdated(w.to) {
+				to = append(to, w)
+				continue
+			}
+			probeMoved.Hit()
+			c.release(w.weight)
+			w.end(reply{err: errMoved, outdated: true})
 		}
-		probeMoved.Hit()
-		c.Release(w.weight)
-		w.end(reply{err: errMoved, outdated: true})
+		window.arrange()
 	}
-	c.arrange()
 	return to
 }
 
 // ask does so as soon as nothing admitted is left, since a window that sheds has no calls that wait.
-func (c credit) ask() {
-	if c.Ask() {
-		go process.Admit(c.admitted)
+func (w *window) ask() {
+	if w.Ask() {
+		go process.Admit(w.admitted)
 	}
 }
 
 // arrange has the owner call ready again, if no answer will.
-func (c credit) arrange() {
-	c.ask()
-	if pause, ok := c.Pause(); ok {
-		c.resume.Reset(pause)
+func (w *window) arrange() {
+	w.ask()
+	if pause, ok := w.Pause(); ok {
+		w.resume.Reset(pause)
 	}
 }
 
-// tick first gives back to their callers the copies that wait for the wrong node, which may have little credit to give.
-func (c credit) tick(r *Router, order admission.Order) admission.Flow {
-	for _, w := range c.Sweep(func(w *waiter) bool { return r.outdated(w.to) }) {
-		w.end(reply{outdated: true})
+// tick adds the windows to the router's backlog, and returns how many copies wait in each. It first gives back to their
+// callers those that wait for the wrong node, which may have little credit to give.
+func (c *credit) tick() (waiting [admission.Lanes]int) {
+	r := c.router
+	for l, window := range c.windows {
+		for _, w := range window.Sweep(func(w *waiter) bool { return r.outdated(w.to) }) {
+			w.end(reply{outdated: true})
+		}
+		shed, flow := window.Tick(r.backlog.order(admission.Lane(l)))
+		for _, w := range shed {
+			w.shed()
+		}
+		r.backlog.flows[l], waiting[l] = r.backlog.flows[l].Plus(flow), flow.Waiting
 	}
-	shed, flow := c.Tick(order)
-	for _, w := range shed {
-		w.shed()
-	}
-	return flow
+	return waiting
 }
 
 func (got *reply) missedLease() bool { return got.outdated && errors.Is(got.err, errMoved) }
@@ -212,9 +311,19 @@ func (w *waiter) shed() {
 // Gone reports whether the caller of a copy that has not been sent has left.
 func (w *waiter) Gone() bool { return w.claimed.Load() }
 
-func (s *session) admitted(calls int) {
-	s.queueMu.Lock()
-	s.credit.Admitted(calls)
-	s.queueMu.Unlock()
-	s.release(0)
+// shareProcess has a client's process admit the session's new calls while it is behind.
+func (s *session) shareProcess() {
+	s.credit.within(&process)
+	for l := range s.credit.windows {
+		w := &s.credit.windows[l]
+		w.admitted = func(calls int) {
+			s.queueMu.Lock()
+			w.Admitted(calls)
+			s.queueMu.Unlock()
+			s.resume()
+		}
+	}
 }
+
+// resume sends the calls that need wait no longer.
+func (s *session) resume() { s.release(admission.Weights{}) }

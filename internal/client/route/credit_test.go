@@ -3,13 +3,16 @@ package route
 import (
 	"bytes"
 	"context"
+	"io"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/test/bubble"
 )
 
@@ -41,7 +44,7 @@ func TestCallWhoseLeaseLeftWhileItWaitedForCreditIsNotSent(t *testing.T) {
 		s := unattendedSession(t, &node)
 		r, left, kept := s.link.router, routeOf(1, "a", "m", 1, 1, 1), routeOf(2, "m", "z", 2, 1, 1)
 		r.table.Learn(left, kept)
-		s.free(0, admission.OneCall)
+		s.free(admission.Weights{}, admission.Credits{admission.Reads: admission.OneCall})
 		enqueue := func(key string, route *wire.Route) *waiter {
 			w := r.waiters.Get().(*waiter)
 			w.setGet([]byte(key), 0, 0, r.table.Hint([]byte(key), false))
@@ -55,7 +58,7 @@ func TestCallWhoseLeaseLeftWhileItWaitedForCreditIsNotSent(t *testing.T) {
 		stale := []*waiter{enqueue("by hint", nil), enqueue("by route", left)}
 		enqueue("staying", kept)
 		r.table.Move([]*wire.Move{{Range: 1, Start: left.Range.Start, Holder: 2, Term: 2}})
-		s.release(1)
+		s.release(admission.Reads.Weight(0))
 		synctest.Wait()
 		require.Contains(t, node.String(), "staying")
 		require.NotContains(t, node.String(), "by ")
@@ -67,4 +70,43 @@ func TestCallWhoseLeaseLeftWhileItWaitedForCreditIsNotSent(t *testing.T) {
 			require.False(t, c.doubt)
 		}
 	})
+}
+
+func TestOnlyPlainReadsPassCommitsThatWaitForCredit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := unattendedSession(t, io.Discard)
+		s.free(admission.Weights{}, admission.Credits{admission.Writes: admission.OneCall})
+		waits := func(ctx context.Context, req *wire.Request) bool {
+			req.Key = keys.Users.Start
+			w := s.link.router.newCopy(ctx, req, false, admission.Fresh)
+			s.enqueue(w)
+			return w.short.Load()
+		}
+		ctx := t.Context()
+		require.False(t, waits(ctx, &wire.Request{Commit: &wire.Commit{}}))
+		require.True(t, waits(ctx, &wire.Request{Commit: &wire.Commit{}}))
+		require.True(t, waits(ctx, &wire.Request{Get: &wire.Get{LockOwner: 1}}))
+		require.True(t, waits(MayWrite(ctx), &wire.Request{Get: &wire.Get{}}))
+		require.False(t, waits(ctx, &wire.Request{Get: &wire.Get{}}))
+		require.False(t, waits(ctx, &wire.Request{Scan: &wire.Scan{}}))
+	})
+}
+
+func TestCreditOfAnOlderNodeStandsForReadsToo(t *testing.T) {
+	require.Equal(t, admission.Credits{7, 7}, creditsOf(&wire.ResponseBatch{Credit: 7}))
+}
+
+func TestBacklogIsShedWhetherBothLanesGrowSlowlyOrWritesAmongManyReads(t *testing.T) {
+	slowly, served := admission.Flow{Added: 4, Taken: 1, Sent: 1}, admission.Flow{Sent: 1000}
+	ordersAfter := func(writes, reads admission.Flow) [2]admission.Order {
+		var b backlog
+		for tick := range 25 {
+			writes.Waiting, reads.Waiting = writes.Waiting+writes.Added-writes.Taken, reads.Waiting+reads.Added-reads.Taken
+			b.flows = [admission.Lanes]admission.Flow{admission.Writes: writes, admission.Reads: reads}
+			b.tick(time.Duration(tick+1) * tickEvery)
+		}
+		return [2]admission.Order{b.order(admission.Writes), b.order(admission.Reads)}
+	}
+	require.Equal(t, [2]admission.Order{admission.Shedding, admission.Shedding}, ordersAfter(slowly, slowly))
+	require.Equal(t, [2]admission.Order{admission.Shedding, admission.OldestFirst}, ordersAfter(admission.Flow{Added: 100, Taken: 60, Sent: 60}, served))
 }

@@ -136,7 +136,7 @@ func (p PendingGet) goOn(ctx context.Context) (wire.Found, error) {
 
 func (w *waiter) setGet(key []byte, at hlc.Timestamp, timeoutMs uint32, hint table.Hint) {
 	w.request.SetGet(key, at, timeoutMs)
-	w.renew(admission.Weight(len(key)), len(key), admission.Fresh)
+	w.renew(admission.Reads.Weight(len(key)), len(key), admission.Fresh)
 	w.to.hint, w.to.store, w.reads, w.locks, w.brief = hint, hint.Holder(), true, false, true
 }
 

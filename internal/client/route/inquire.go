@@ -20,8 +20,10 @@ const (
 	failingInquiries, failingBurst = 200, 32
 	// An inquiry is a false alarm if the node speaks meanwhile, and keeps its lease. Under overload nearly all are. They use no
 	// credit, so hundreds of routers would keep a cluster overloaded with them alone (A4). After so many, a router makes no more.
-	wellAlarms, wellAlarmBurst       = 1, 4
-	failingAlarms, failingAlarmBurst = 2, 16
+	alarmsPerSecond                   = 1
+	wellAlarmBurst, failingAlarmBurst = 4, 12
+	// A node has gone once the answer to a ping is late by goneTime.
+	goneTime = 25 * time.Millisecond
 	// Each one that finds a failing node's range with a new holder lets the session make earnedInquiries more, since that
 	// seldom loses only one lease. Any other node has probably handed it off, and earns fewer.
 	earnedInquiries, fewerInquiries, mostInquiries = 64, 2, 1024
@@ -33,15 +35,19 @@ const (
 
 var probeInquired = probe.New("inquired_after_holder")
 
-// inquiryLimits are a router's.
-type inquiryLimits struct{ well, failing inquiryLimit }
+// inquiryLimits are a router's. Each sign of trouble has its own false alarms. A busy node often answers a ping late, and
+// that would leave none for the stronger signs of a fault.
+type inquiryLimits struct{ well, mute, gone, disowning inquiryLimit }
 
 type inquiryLimit struct{ all, falseAlarms *rate.Limiter }
 
 func newInquiryLimits() inquiryLimits {
+	well, failing := rate.NewLimiter(wellInquiries, wellBurst), rate.NewLimiter(failingInquiries, failingBurst)
 	return inquiryLimits{
-		well:    inquiryLimit{rate.NewLimiter(wellInquiries, wellBurst), rate.NewLimiter(wellAlarms, wellAlarmBurst)},
-		failing: inquiryLimit{rate.NewLimiter(failingInquiries, failingBurst), rate.NewLimiter(failingAlarms, failingAlarmBurst)},
+		well:      inquiryLimit{well, rate.NewLimiter(alarmsPerSecond, wellAlarmBurst)},
+		mute:      inquiryLimit{failing, rate.NewLimiter(alarmsPerSecond, failingAlarmBurst)},
+		gone:      inquiryLimit{failing, rate.NewLimiter(alarmsPerSecond, failingAlarmBurst)},
+		disowning: inquiryLimit{failing, rate.NewLimiter(alarmsPerSecond, failingAlarmBurst)},
 	}
 }
 
@@ -66,9 +72,14 @@ func (r *Router) noteDisowned(store wire.StoreID) {
 }
 
 // isFailing reports whether the node is mute, or seems to be cut off from its peers. The caller holds s.mu.
-func (s *session) isFailing(now time.Duration) bool {
-	return s.isMute(now) || now < time.Duration(s.link.disownsUntil.Load())
+func (s *session) isFailing(now time.Duration) bool { return s.isMute(now) || s.disowns(now) }
+
+func (s *session) disowns(now time.Duration) bool {
+	return now < time.Duration(s.link.disownsUntil.Load())
 }
+
+// hasGone needs s.mu.
+func (s *session) hasGone(now time.Duration) bool { return s.isMute(now - goneTime) }
 
 // inquire gives back the overdue requests whose leases have left, and asks about the others' ranges. The caller holds s.mu.
 func (s *session) inquire(overdue []*waiter, now time.Duration) {
@@ -117,15 +128,21 @@ func (s *session) mayInquire(now time.Duration) bool {
 
 // inquiryLimit needs s.mu.
 func (s *session) inquiryLimit(now time.Duration) inquiryLimit {
-	if s.isFailing(now) {
-		return s.link.router.inquiryLimits.failing
+	switch limits := &s.link.router.inquiryLimits; {
+	case s.disowns(now):
+		return limits.disowning
+	case s.hasGone(now):
+		return limits.gone
+	case s.isMute(now):
+		return limits.mute
+	default:
+		return limits.well
 	}
-	return s.link.router.inquiryLimits.well
 }
 
 // seemsWellSince reports whether the node has spoken since a time, and has disowned no range.
 func (s *session) seemsWellSince(began time.Duration) bool {
-	return time.Duration(s.heardAt.Load()) > began && time.Duration(s.link.disownsUntil.Load()) <= began
+	return time.Duration(s.heardAt.Load()) > began && !s.disowns(began)
 }
 
 // conclude ends an inquiry about a store's lease.

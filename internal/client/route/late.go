@@ -69,7 +69,7 @@ func (s *session) watchForLate(w *waiter, now time.Duration) time.Duration {
 			w.hedgeAt += l.reads.limit()
 		}
 	}
-	if w.brief && w.to.isHolder() {
+	if w.brief && (w.to.isHolder() || w.to.route != nil) {
 		if w.inquireAt = now; !s.isMute(now) {
 			w.inquireAt += max(soonestPing, l.brief.limit())
 		}

@@ -22,7 +22,7 @@ type ownNode struct {
 // Attach gives a node's router its own node.
 func (r *Router) Attach(local Local) {
 	n := &ownNode{Local: local}
-	n.credit = newCredit(r, local.Credit(0), func() { n.release(0) })
+	n.credit = newCredit(r, local.Credits(admission.Weights{}), n.resume)
 	r.local.Store(n)
 }
 
@@ -35,12 +35,12 @@ func (r *Router) attached() (*ownNode, error) {
 
 // offer reports whether a copy may start now. Otherwise it starts once it has credit, or is shed.
 func (n *ownNode) offer(w *waiter) bool {
-	if w.weight == 0 {
+	if w.weight == (admission.Weights{}) {
 		return true
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.credit.Grant(n.Credit(n.credit.InFlight() + w.weight))
+	n.credit.grant(n.Credits(n.credit.inFlight().Plus(w.weight)))
 	return n.credit.offer(w)
 }
 
@@ -53,16 +53,16 @@ func (n *ownNode) start(w *waiter) {
 	}
 	n.Submit(req, func(resp *wire.Response) {
 		w.end(reply{resp: resp})
-		if weight > 0 {
+		if weight != (admission.Weights{}) {
 			n.release(weight)
 		}
 	})
 }
 
-func (n *ownNode) release(weight int) {
+func (n *ownNode) release(weight admission.Weights) {
 	n.mu.Lock()
-	n.credit.Grant(n.Credit(n.credit.InFlight()))
-	n.credit.Release(weight)
+	n.credit.grant(n.Credits(n.credit.inFlight()))
+	n.credit.release(weight)
 	ready := n.credit.ready(nil)
 	n.mu.Unlock()
 	for _, w := range ready {
@@ -70,11 +70,13 @@ func (n *ownNode) release(weight int) {
 	}
 }
 
-func (n *ownNode) tick(r *Router, order admission.Order) admission.Flow {
-	defer n.release(0) // the credit may have grown
+func (n *ownNode) resume() { n.release(admission.Weights{}) }
+
+func (n *ownNode) tick() {
+	defer n.resume() // the credit may have grown
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.credit.tick(r, order)
+	n.credit.tick()
 }
 
 // exchangeLocally has the router's own node serve one copy of a request. A hung disk keeps it no longer
@@ -84,7 +86,7 @@ func (r *Router) exchangeLocally(ctx context.Context, req *wire.Request, route *
 	if err != nil {
 		return reply{err: err}
 	}
-	w := r.newWaiter(req, req.SizeVT(), stage)
+	w := r.newWaiter(ctx, req, req.SizeVT(), stage)
 	w.to = destination{route: route, store: r.node.Self}
 	if w.overdue == nil {
 		w.overdue = time.NewTimer(overdueTicks * tickEvery)

@@ -113,8 +113,8 @@ type NodeConfig struct {
 type Local interface {
 	// Submit does not wait, even for the disk. It calls done once, and may keep req.
 	Submit(req *wire.Request, done func(*wire.Response))
-	// Credit is told how much the router has in flight, and returns what it may have.
-	Credit(inFlight int) admission.Credit
+	// Credits is told how much the router has in flight, and returns what it may have.
+	Credits(inFlight admission.Weights) admission.Credits
 	// Settled waits out the bound on clock offsets.
 	Settled(context.Context) (hlc.Timestamp, error)
 	NewRangeID(context.Context) (uint64, error)

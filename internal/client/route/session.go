@@ -68,10 +68,9 @@ func newSession(l *link, conn *lazyConn, stream *rpc.SharedStream, granted admis
 		link: l, conn: conn, stream: stream, answered: make(chan struct{}, 1),
 		watchers: map[uint64]context.CancelFunc{}, inquiries: inquiries{open: map[uint64]bool{}},
 	}
-	s.credit = newCredit(l.router, granted, func() { s.release(0) })
+	s.credit = newCredit(l.router, admission.Credits{granted, granted}, s.resume)
 	if l.router.node == nil {
-		s.credit.Within(&process)
-		s.credit.admitted = s.admitted
+		s.shareProcess()
 	}
 	stream.Socket.OnDrained(s.send)
 	return s
@@ -122,7 +121,7 @@ func (s *session) sendUrgent() {
 // hurryIfCredit is hurry for the reads of one call, which fail unless there is credit to begin it.
 func (s *session) hurryIfCredit(waiters []*waiter) {
 	s.queueMu.Lock()
-	ok := s.credit.Try(0, admission.Fresh)
+	ok := s.credit.windows[admission.Reads].Try(0, admission.Fresh)
 	s.queueMu.Unlock()
 	if ok {
 		s.hurry(waiters...)
@@ -143,18 +142,18 @@ func (s *session) accepts(w *waiter) bool {
 }
 
 // release gives back credit, and sends what was waiting for it.
-func (s *session) release(weight int) {
-	if freed := s.free(weight, 0); freed {
+func (s *session) release(weight admission.Weights) {
+	if freed := s.free(weight, admission.Credits{}); freed {
 		s.flushSoon()
 	}
 }
 
 // free is release, except that it takes any credit that is newly granted, and only reports whether the queue is now to be sent.
-func (s *session) free(weight int, granted admission.Credit) bool {
+func (s *session) free(weight admission.Weights, granted admission.Credits) bool {
 	s.queueMu.Lock()
 	defer s.queueMu.Unlock()
-	s.credit.Grant(granted)
-	s.credit.Release(weight)
+	s.credit.grant(granted)
+	s.credit.release(weight)
 	before := len(s.queue)
 	s.queue = s.credit.ready(s.queue)
 	return len(s.queue) > before
@@ -172,7 +171,7 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueMu.Lock()
-	taken, inFlight := *queue, s.credit.InFlight()
+	taken, inFlight := *queue, s.credit.inFlight()
 	*queue = spare[:0]
 	s.queueMu.Unlock()
 	ping := s.ping.Swap(false)
@@ -192,10 +191,10 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 	for _, w := range taken {
 		prefetch.Slice(w.request.Bytes())
 	}
-	f, gets, unused, now, due := rpc.NewFrame(), 0, 0, s.link.router.mono(), never
+	f, gets, unused, now, due := rpc.NewFrame(), 0, admission.Weights{}, s.link.router.mono(), never
 	for _, w := range taken {
 		if w.claimed.Swap(true) {
-			unused += w.weight // its caller has left
+			unused = unused.Plus(w.weight) // its caller has left
 			continue
 		}
 		if w.reads {
@@ -221,10 +220,10 @@ func (s *session) takeBatches(queue *[]*waiter, spare []*waiter, frames []*rpc.F
 		if s.link.passesOn() {
 			f.Bytes = wire.AppendRelay(f.Bytes)
 		}
-		f.Bytes = wire.AppendInFlight(f.Bytes, inFlight)
+		f.Bytes = wire.AppendInFlight(f.Bytes, inFlight[admission.Writes], inFlight[admission.Reads])
 		frames = append(frames, f)
 	}
-	if unused > 0 {
+	if unused != (admission.Weights{}) {
 		s.release(unused)
 	}
 	clear(taken)
@@ -243,7 +242,7 @@ func (s *session) receive() error {
 		}
 	})
 	return s.stream.Receive(func(frame []byte) (err error) {
-		news.Moves, news.Credit, news.GapUs, news.Crowded, news.Run, news.Hedges = nil, 0, 0, false, 0, false
+		news.Moves, news.Credit, news.ReadCredit, news.GapUs, news.Crowded, news.Run, news.Hedges = nil, 0, 0, 0, false, 0, false
 		if answers, err = wire.SplitAnswers(answers[:0], frame, news); err != nil {
 			return err
 		}
@@ -258,9 +257,9 @@ func (s *session) receive() error {
 		if news.Crowded {
 			s.link.router.relays.crowded.Store(true)
 		}
-		var weight int
+		var weight admission.Weights
 		waiters, weight = s.claim(answers, waiters[:0], news.Moves, now)
-		if freed := s.free(weight, admission.Credit(news.Credit)); freed {
+		if freed := s.free(weight, creditsOf(news)); freed {
 			s.flush()
 		}
 		for i, w := range waiters {
@@ -276,14 +275,14 @@ func (s *session) receive() error {
 }
 
 // claim appends each answer's waiter, or nil if that was given up. It also returns the credit that they used.
-func (s *session) claim(answers []wire.Answer, waiters []*waiter, moves []*wire.Move, now time.Duration) ([]*waiter, int) {
+func (s *session) claim(answers []wire.Answer, waiters []*waiter, moves []*wire.Move, now time.Duration) ([]*waiter, admission.Weights) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	weight := 0
+	var weight admission.Weights
 	for _, a := range answers {
 		w := s.sent.take(a.ID)
 		if waiters = append(waiters, w); w != nil {
-			weight, s.lag = weight+w.weight, min(s.lag, s.ticks-w.sentAt)
+			weight, s.lag = weight.Plus(w.weight), min(s.lag, s.ticks-w.sentAt)
 		}
 	}
 	s.noteAnswers(waiters, now)
@@ -304,11 +303,11 @@ func (s *session) end(err error) {
 
 // failSent fails the sent calls that match. The caller holds s.mu.
 func (s *session) failSent(failure reply, match func(*waiter) bool) {
-	weight := 0
+	var weight admission.Weights
 	for id, w := range s.sent.all {
 		if match(w) {
 			s.sent.take(id)
-			weight += w.weight
+			weight = weight.Plus(w.weight)
 			w.end(failure)
 		}
 	}
@@ -320,7 +319,7 @@ func (s *session) failQueue(err error) {
 	s.queueMu.Lock()
 	queue := slices.Concat(s.queue, s.urgent)
 	for _, w := range queue {
-		s.credit.Release(w.weight)
+		s.credit.release(w.weight)
 	}
 	queue = append(queue, s.credit.Remove(func(*waiter) bool { return true })...)
 	s.queue, s.urgent = nil, nil

@@ -60,7 +60,6 @@ func (r *Router) watchLinks(ctx context.Context) {
 			process.Check() // Answers that have come are also taken in first, so that no node is blamed for the client's own delay.
 		}
 		offsets = offsets[:0]
-		var flow admission.Flow
 		var stall admission.Stall
 		stall.Add(int(r.strays.came.Swap(0)), int(r.strays.waiting.Load()))
 		for _, l := range *r.links.Load() {
@@ -74,15 +73,15 @@ func (r *Router) watchLinks(ctx context.Context) {
 					s.stream.Close() // and with it the session
 				}
 				resting = resting && !waiting
-				offsets, flow = append(offsets, l.clockOffset.Load()), flow.Plus(s.tickCredit(r.backlog.Order(), &stall))
+				offsets = append(offsets, l.clockOffset.Load())
+				s.tickCredit(&stall)
 			}
 		}
 		if n := r.local.Load(); n != nil {
-			flow = flow.Plus(n.tick(r, r.backlog.Order()))
+			n.tick()
 		}
-		r.backlog.tick(r.mono(), flow)
+		resting = r.backlog.tick(r.mono()) && resting
 		r.starter.Tick(stall)
-		resting = resting && flow.Waiting == 0 && r.backlog.Order() == admission.OldestFirst
 		if len(offsets) > 0 {
 			slices.Sort(offsets) // the median, so that one bad clock does not lead
 			r.clockOffset.Store(offsets[len(offsets)/2])
@@ -178,21 +177,28 @@ func (s *session) use() bool {
 	return !s.link.retired.Load()
 }
 
-func (s *session) tickCredit(order admission.Order, stall *admission.Stall) admission.Flow {
+func (s *session) tickCredit(stall *admission.Stall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueMu.Lock()
-	flow := s.credit.tick(s.link.router, order)
+	waiting := s.credit.tick()
 	s.queueMu.Unlock()
-	stall.Add(s.callers.sinceLastTick(), s.sent.count()+flow.Waiting)
-	weight := 0
+	var parked admission.Weights
 	for _, w := range s.sent.all {
+		if w.reads {
+			waiting[admission.Reads]++
+		} else {
+			waiting[admission.Writes]++
+		}
 		if age := s.ticks - w.sentAt; age >= parkedTicks || w.locks && age >= lockTicks {
-			weight, w.weight = weight+w.weight, 0
+			parked, w.weight = parked.Plus(w.weight), admission.Weights{}
 		}
 	}
-	s.release(weight)
-	return flow
+	// Commits that lag would otherwise take all the places of the node's reads.
+	for l, came := range s.callers.sinceLastTick() {
+		stall.Add(came, waiting[l])
+	}
+	s.release(parked)
 }
 
 func (s *session) giveUp() {

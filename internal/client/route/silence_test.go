@@ -33,8 +33,8 @@ func TestNodeLeavesAFollowerThatItsStoreFindsSilent(t *testing.T) {
 	s.sender.asked.Store(1) // No ping is sent.
 	r, silent := s.link.router, false
 	r.HeedSilence(func(store wire.StoreID) bool { return silent && store == follower })
-	w := r.newWaiter(&wire.Request{Commit: &wire.Commit{}}, 0, admission.Urgent)
-	w.to, w.weight = destination{route: &wire.Route{Holder: holder}, store: follower}, 0
+	w := r.newWaiter(t.Context(), &wire.Request{Commit: &wire.Commit{}}, 0, admission.Urgent)
+	w.to, w.weight = destination{route: &wire.Route{Holder: holder}, store: follower}, admission.Weights{}
 	s.sent.add(w)
 	s.tick(1)
 	require.Equal(t, 1, s.unanswered(), "a follower may keep a call during an election")

@@ -3,6 +3,8 @@ package route
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/tallowmere/waybill/internal/base/admission"
 )
 
 // StartRequest is its starter's Go, with places to spare while some nodes keep calls waiting. It is for clients.
@@ -20,8 +22,11 @@ func (s *strays) enter() {
 
 func (s *strays) leave() { s.waiting.Add(-1) }
 
-func (c *callers) sinceLastTick() int {
-	last := c.ticked
-	c.ticked = c.calls.Load()
-	return int(c.ticked - last)
+// sinceLastTick counts the calls that have come, about by lane.
+func (c *callers) sinceLastTick() (came [admission.Lanes]int) {
+	all, others := c.ticked, c.tickedOthers
+	c.tickedOthers, c.ticked = c.others.Load(), c.calls.Load()
+	came[admission.Writes] = int(c.tickedOthers - others)
+	came[admission.Reads] = max(int(c.ticked-all)-came[admission.Writes], 0)
+	return came
 }

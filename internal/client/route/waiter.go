@@ -38,7 +38,7 @@ type waiter struct {
 	request wire.Draft
 	to      destination
 	// weight is the credit that it uses, and short says that it has had to wait for that.
-	weight              int
+	weight              admission.Weights
 	stage               admission.Stage
 	short               atomic.Bool
 	reads, locks, brief bool
@@ -96,9 +96,10 @@ func (w *waiter) end(got reply) {
 	}
 }
 
-func (r *Router) newWaiter(req *wire.Request, size int, stage admission.Stage) *waiter {
+func (r *Router) newWaiter(ctx context.Context, req *wire.Request, size int, stage admission.Stage) *waiter {
 	w := r.waiters.Get().(*waiter)
 	w.reset(req, size, stage)
+	w.weight = inLaneOf(ctx, w.weight)
 	return w
 }
 
@@ -107,6 +108,7 @@ func (r *Router) newCopy(ctx context.Context, req *wire.Request, forward bool, s
 	w := r.waiters.Get().(*waiter)
 	w.request.Set(req, timeoutOf(ctx), forward)
 	w.reset(req, w.request.Size(), stage)
+	w.weight = inLaneOf(ctx, w.weight)
 	w.brief = w.brief && !forward // The node that passes it on follows the lease itself.
 	return w
 }
@@ -117,7 +119,7 @@ func (w *waiter) reset(req *wire.Request, size int, stage admission.Stage) {
 	w.reads = req.Scan != nil || req.Get != nil && !w.locks
 }
 
-func (w *waiter) renew(weight, size int, stage admission.Stage) {
+func (w *waiter) renew(weight admission.Weights, size int, stage admission.Stage) {
 	w.weight, w.stage, w.patience, w.to = weight, stage, patienceFor(size, 0), destination{}
 	w.claimed.Store(false)
 	w.hedging, w.suspected, w.keptUntil, w.outdatedAt = hedging{}, false, 0, 0

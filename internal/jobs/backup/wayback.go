@@ -5,9 +5,11 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 // markWithin is how long storage that is down may hold up an abort.
@@ -21,14 +23,11 @@ func (s *Service) MarkAborted(ctx context.Context, id uint64) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, markWithin)
 	defer cancel()
-	chains, err := Protections(ctx, s.cfg.DB)
+	urls, err := s.urlsWritten(ctx)
 	var marking panics.Group
-	for _, p := range chains {
-		if p.Url == "" {
-			continue
-		}
+	for url := range urls {
 		marking.Go(func() error {
-			store, err := s.cfg.Blobs(ctx, p.Url)
+			store, err := s.cfg.Blobs(ctx, url)
 			if err != nil {
 				return err
 			}
@@ -41,4 +40,26 @@ func (s *Service) MarkAborted(ctx context.Context, id uint64) {
 	if err != nil {
 		s.cfg.Logger.Warn("a backup lacks this abort, so start no earlier release on disks from before it", "job", strconv.FormatUint(id, 10), "error", err)
 	}
+}
+
+// urlsWritten returns the URLs that have the cluster's backups, with those whose first one is under way.
+func (s *Service) urlsWritten(ctx context.Context) (map[string]bool, error) {
+	// A job protects its chain before it finishes, so in this order a URL that passes between them is seen.
+	running, err := job.Active(ctx, s.cfg.DB, kind)
+	if err != nil {
+		return nil, err
+	}
+	chains, err := Protections(ctx, s.cfg.DB)
+	urls := map[string]bool{}
+	for _, p := range chains {
+		urls[p.Url] = true
+	}
+	for _, record := range running {
+		var saved wire.BackupCheckpoint
+		if location, ok := locationOf(record); ok && saved.UnmarshalVT(record.Checkpoint) == nil && saved.Draft != nil {
+			urls[location.String()] = true
+		}
+	}
+	delete(urls, "")
+	return urls, err
 }

@@ -78,7 +78,7 @@ func (s *Service) sort(ctx context.Context, job uint64, in *intake) error {
 	if err := sorter.Spill(); err != nil {
 		return err
 	}
-	return s.runSets.open(job).take(sorter, in.inputs)
+	return s.runSets.open(runSetKey{job: job}).take(sorter, in.inputs)
 }
 
 // add gives the sorter a batch's rows, with tagged keys.

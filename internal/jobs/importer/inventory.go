@@ -53,10 +53,18 @@ func (s *inventory) add(store wire.StoreID, runSet *wire.RunSet) {
 	if len(source.Inputs) == 0 {
 		return
 	}
+	s.addSource(source, runSet)
+}
+
+func (s *inventory) addSource(source *wire.IngestPartitionRequest_Source, runSet *wire.RunSet) {
 	s.sources = append(s.sources, source)
 	for _, sample := range runSet.Samples {
 		s.samples = append(s.samples, ingest.Sample{Key: sample.Key, Bytes: sample.Bytes})
 	}
+}
+
+func (s *inventory) sortSamples() {
+	slices.SortFunc(s.samples, func(a, b ingest.Sample) int { return bytes.Compare(a.Key, b.Key) })
 }
 
 func (s *inventory) complete() bool { return !slices.Contains(s.inputs, nil) }
@@ -76,14 +84,21 @@ func (s *inventory) checksums() (sums []uint32) {
 	return sums
 }
 
-// takeInventory asks the nodes that may have run sets what is in them. One that does not answer has nothing.
 func (t *task) takeInventory(ctx context.Context) (*inventory, error) {
-	stores := slices.Sorted(maps.Keys(t.sorters))
+	s := &inventory{inputs: make([]*wire.RunSet_Input, len(t.spec.Inputs))}
+	err := t.describeAll(ctx, t.sorters, false, s.add)
+	s.sortSamples()
+	return s, err
+}
+
+// describeAll asks the nodes that may have run sets what is in them. One that does not answer has nothing, and is struck off.
+func (t *task) describeAll(ctx context.Context, holders map[wire.StoreID]bool, ofEntries bool, take func(wire.StoreID, *wire.RunSet)) error {
+	stores := slices.Sorted(maps.Keys(holders))
 	found := make([]*wire.RunSet, len(stores))
 	var group panics.Group
 	for i, store := range stores {
 		group.Go(func() (err error) {
-			found[i], err = t.describeOne(ctx, store, &wire.DescribeRunSetRequest{Job: t.job.ID(), RunSets: uint32(len(stores))})
+			found[i], err = t.describeOne(ctx, store, &wire.DescribeRunSetRequest{Job: t.job.ID(), RunSets: uint32(len(stores)), OfEntries: ofEntries})
 			if api.HasCode(err, api.Code_NOT_FOUND) || api.HasCode(err, api.Code_UNAVAILABLE) || api.HasCode(err, api.Code_DAMAGED) {
 				return ctx.Err()
 			}
@@ -91,18 +106,16 @@ func (t *task) takeInventory(ctx context.Context) (*inventory, error) {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	s := &inventory{inputs: make([]*wire.RunSet_Input, len(t.spec.Inputs))}
 	for i, runSet := range found {
 		if runSet == nil {
-			delete(t.sorters, stores[i])
+			delete(holders, stores[i])
 		} else {
-			s.add(stores[i], runSet)
+			take(stores[i], runSet)
 		}
 	}
-	slices.SortFunc(s.samples, func(a, b ingest.Sample) int { return bytes.Compare(a.Key, b.Key) })
-	return s, nil
+	return nil
 }
 
 func (t *task) describeOne(ctx context.Context, store wire.StoreID, req *wire.DescribeRunSetRequest) (*wire.RunSet, error) {

@@ -29,6 +29,8 @@ type partition struct {
 
 	mu     sync.Mutex // held while rows are added
 	sorter *extsort.Sorter
+	// entries takes those of the rows, if the import has indexes.
+	entries *entrySorter
 }
 
 // clashError is a row that fails the import. Only the job knows the names of the files.
@@ -56,9 +58,14 @@ func (s *Service) IngestPartition(ctx context.Context, req *wire.IngestPartition
 	defer s.partitions.Release(places)
 	p := s.newPartition(ctx, req)
 	defer p.sorter.Close()
-	work := p.ingest
-	if req.Rules.GetDryRun() {
+	work, keeper := p.ingest, wire.StoreID(0)
+	switch {
+	case req.Rules.GetDryRun():
 		work = p.preview
+	case req.Work == wire.IngestPartitionRequest_ENTRIES:
+		work = p.ingestEntries
+	case len(req.Indexes) > 0:
+		work, keeper = p.deriveEntries, s.self()
 	}
 	result, err := new(api.ImportResult), p.gather(ctx)
 	if err == nil {
@@ -70,7 +77,7 @@ func (s *Service) IngestPartition(ctx context.Context, req *wire.IngestPartition
 	if clash, ok := errors.AsType[clashError](err); ok {
 		return &wire.IngestPartitionResponse{Clash: clash.IngestPartitionResponse_Clash}, nil
 	}
-	return &wire.IngestPartitionResponse{Result: result}, err
+	return &wire.IngestPartitionResponse{Result: result, Store: keeper}, err
 }
 
 func (s *Service) newPartition(ctx context.Context, req *wire.IngestPartitionRequest) *partition {
@@ -98,7 +105,7 @@ func (p *partition) gatherFrom(ctx context.Context, source *wire.IngestPartition
 		wanted[input] = true
 	}
 	var sortErr error
-	req := &wire.ReadRunSetRequest{Job: p.Job, RunSet: source.RunSet, Span: p.Span}
+	req := &wire.ReadRunSetRequest{Job: p.Job, RunSet: source.RunSet, Span: p.Span, OfEntries: p.Work == wire.IngestPartitionRequest_ENTRIES}
 	err := p.cfg.Fetch(ctx, source.Store, &wire.Fetch{Sorted: req}, func(frame []byte) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -130,7 +137,11 @@ func each[T any](receive func() (T, error), take func(T) error) error {
 func (p *partition) ingest(ctx context.Context, result *api.ImportResult) error {
 	w := p.cfg.Protocol.NewWriter(ctx, p.Job, nil)
 	w.Author = []byte(p.Author)
+	w.LeaveEntries(p.Indexes)
 	err := p.distinct(result, func(row *extsort.Row) error {
+		if err := p.entries.add(row); err != nil {
+			return err
+		}
 		if deletes(row.Order) {
 			result.Deleted++
 			return w.Delete(row.Key)

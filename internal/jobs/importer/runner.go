@@ -35,8 +35,10 @@ type task struct {
 	spec *api.ImportSpec
 	// saved is the job's checkpoint, and what is still to be saved in it.
 	saved *wire.ImportCheckpoint
-	// sorters are the stores that may have a run set.
-	sorters map[wire.StoreID]bool
+	// sorters are the stores that may have a run set of rows, and derivers those that may have one of entries.
+	sorters, derivers map[wire.StoreID]bool
+	// indexes are those that the import has begun in.
+	indexes []*wire.Index
 	// leave frees the place that enterRanges took, if it took one.
 	leave func()
 }
@@ -108,11 +110,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 func (r runner) resume(h *job.Handle) (*task, error) {
 	t := &task{
 		Service: r.Service, job: h, spec: new(api.ImportSpec),
-		saved: &wire.ImportCheckpoint{SoFar: new(api.ImportResult)}, sorters: map[wire.StoreID]bool{},
+		saved: &wire.ImportCheckpoint{SoFar: new(api.ImportResult)}, sorters: map[wire.StoreID]bool{}, derivers: map[wire.StoreID]bool{},
 	}
 	if h.Inherited() {
 		for _, store := range r.cfg.DB.Router().Stores() {
-			t.sorters[store] = true
+			t.sorters[store], t.derivers[store] = true, true
 		}
 	}
 	err := t.spec.UnmarshalVT(h.Spec())
@@ -248,7 +250,11 @@ func (t *task) ingest(ctx context.Context, have *inventory) error {
 	if err := t.begin(ctx, have); err != nil {
 		return err
 	}
-	if err := t.ingestPartitions(ctx, have); err != nil {
+	if err := t.learnIndexes(ctx); err != nil {
+		return err
+	}
+	p := t.newProgress(have.rows)
+	if err := p.doPartitions(ctx, wire.IngestPartitionRequest_ROWS, have, p.done); err != nil {
 		return err
 	}
 	// The dry run of a replacement counts the span's other rows among its deletions.
@@ -256,7 +262,7 @@ func (t *task) ingest(ctx context.Context, have *inventory) error {
 		return api.Errorf(api.Code_INTERNAL, "%d rows were read, but %d were written, %d skipped and %d duplicates",
 			have.rows, sum.Rows+sum.Deleted, sum.Skipped, sum.Duplicates)
 	}
-	return nil
+	return p.ingestEntries(ctx, have)
 }
 
 // begin settles which version of the input counts, and readies the ranges for it, unless they have taken some.

@@ -46,38 +46,56 @@ func (p *runSet) take(sorter *extsort.Sorter, inputs map[uint32]*wire.RunSet_Inp
 	return nil
 }
 
-// runSets is a node's run sets, by job.
+// takeEntries adds the entries of the rows in a span. Others may have the same.
+func (p *runSet) takeEntries(sorter *extsort.Sorter, rows *wire.Span) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.rows.Take(sorter); err != nil {
+		return err
+	}
+	index := uint32(len(p.inputs))
+	p.inputs[index] = &wire.RunSet_Input{Index: index, Span: rows}
+	return nil
+}
+
+// runSetKey names one of a job's two run sets on a node: that of its rows, or that of their index entries.
+type runSetKey struct {
+	job       uint64
+	ofEntries bool
+}
+
+// runSets is a node's run sets.
 type runSets struct {
 	scratch *extsort.Scratch
 	mu      sync.Mutex
-	byJob   map[uint64]*runSet
+	byKey   map[runSetKey]*runSet
 }
 
-func (ps *runSets) open(job uint64) *runSet {
+func (ps *runSets) open(key runSetKey) *runSet {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if ps.byJob[job] == nil {
-		ps.byJob[job] = &runSet{id: rand.Uint64(), rows: ps.scratch.NewRunSet(), inputs: map[uint32]*wire.RunSet_Input{}}
+	if ps.byKey[key] == nil {
+		ps.byKey[key] = &runSet{id: rand.Uint64(), rows: ps.scratch.NewRunSet(), inputs: map[uint32]*wire.RunSet_Input{}}
 	}
-	return ps.byJob[job]
+	return ps.byKey[key]
 }
 
-func (ps *runSets) find(job uint64) *runSet {
+func (ps *runSets) find(key runSetKey) *runSet {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return ps.byJob[job]
+	return ps.byKey[key]
 }
 
-func (ps *runSets) jobs() []uint64 {
+func (ps *runSets) keys() []runSetKey {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return slices.Collect(maps.Keys(ps.byJob))
+	return slices.Collect(maps.Keys(ps.byKey))
 }
 
-func (ps *runSets) drop(job uint64) {
+func (ps *runSets) drop(key runSetKey) {
 	ps.mu.Lock()
-	p := ps.byJob[job]
-	delete(ps.byJob, job)
+	p := ps.byKey[key]
+	delete(ps.byKey, key)
 	ps.mu.Unlock()
 	if p != nil {
 		p.rows.Close()
@@ -85,9 +103,9 @@ func (ps *runSets) drop(job uint64) {
 }
 
 // dropIfDamaged makes the job read a run set's inputs again if err says that the run set has lost rows.
-func (ps *runSets) dropIfDamaged(job uint64, err error) error {
+func (ps *runSets) dropIfDamaged(key runSetKey, err error) error {
 	if api.HasCode(err, api.Code_DAMAGED) {
-		ps.drop(job)
+		ps.drop(key)
 	}
 	return err
 }
@@ -95,14 +113,14 @@ func (ps *runSets) dropIfDamaged(job uint64, err error) error {
 // SweepRunSets removes the run sets of jobs that no longer run, until ctx ends.
 func (s *Service) SweepRunSets(ctx context.Context) {
 	for pace.Sleep(ctx, sweepEvery) {
-		jobs := s.runSets.jobs()
-		if len(jobs) == 0 {
+		keys := s.runSets.keys()
+		if len(keys) == 0 {
 			continue
 		}
 		running, err := s.cfg.Jobs.Running(ctx)
-		for _, job := range jobs {
-			if err == nil && !slices.Contains(running, job) {
-				s.runSets.drop(job)
+		for _, key := range keys {
+			if err == nil && !slices.Contains(running, key.job) {
+				s.runSets.drop(key)
 			}
 		}
 	}
@@ -114,12 +132,13 @@ func errNoRunSet(job uint64) error {
 
 // DescribeRunSet implements wire.ImportWorkerServer.
 func (s *Service) DescribeRunSet(ctx context.Context, req *wire.DescribeRunSetRequest) (*wire.RunSet, error) {
-	p, peers := s.runSets.find(req.Job), max(int(req.RunSets), 1)
+	key := runSetKey{req.Job, req.OfEntries}
+	p, peers := s.runSets.find(key), max(int(req.RunSets), 1)
 	if p == nil {
 		return nil, errNoRunSet(req.Job)
 	}
 	if err := p.rows.Reduce(ctx, max(runsInAll/peers, s.scratch.Workers)); err != nil {
-		return nil, s.runSets.dropIfDamaged(req.Job, err)
+		return nil, s.runSets.dropIfDamaged(key, err)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -147,9 +166,10 @@ func thin(samples []extsort.Sample, room int) (few []*wire.RunSet_Sample) {
 // SendSorted is the wire.FetchSource of the node's run sets.
 func (s *Service) SendSorted(fetch *wire.Fetch, send func(frame []byte) error) error {
 	req := fetch.Sorted
-	p := s.runSets.find(req.Job)
+	key := runSetKey{req.Job, req.OfEntries}
+	p := s.runSets.find(key)
 	if p == nil || p.id != req.RunSet {
 		return errNoRunSet(req.Job)
 	}
-	return s.runSets.dropIfDamaged(req.Job, p.rows.Frames(req.Span.Span(), send))
+	return s.runSets.dropIfDamaged(key, p.rows.Frames(req.Span.Span(), send))
 }

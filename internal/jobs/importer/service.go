@@ -3,6 +3,7 @@
 // A job first has all of its input sorted: each blob by any node, and the caller's stream by its own. Only
 // then does it touch a range, so input that does not parse changes nothing. It cuts the keys into partitions, and
 // for each some node gathers the rows from all who sorted, settles duplicates, and ingests through package ingest.
+// The index entries of those rows are then sorted, cut and ingested in the same way.
 //
 // If a node is lost, only the blobs that it had sorted are read again, and only unfinished partitions are ingested.
 // A job whose streamed input is lost waits for its caller to send the same rows again.
@@ -103,7 +104,7 @@ func New(cfg Config) *Service {
 	scratch.LimitWorkers(max(heap/sortShare/int64(scratch.RunBytes)-sortsAtOnce, 2))
 	scratch.Disk, scratch.Throttle = cfg.Disk, cfg.Protocol.Throttle
 	s := &Service{
-		cfg: cfg, scratch: scratch, runSets: runSets{scratch: scratch, byJob: map[uint64]*runSet{}},
+		cfg: cfg, scratch: scratch, runSets: runSets{scratch: scratch, byKey: map[runSetKey]*runSet{}},
 		small: semaphore.NewWeighted(smallAtOnce), room: source.NewRoom(heap/parseShare, heap/decodeShare, cfg.PieceBytes),
 		sorts: semaphore.NewWeighted(sortsAtOnce), partitions: semaphore.NewWeighted(int64(partitionsAtOnce())),
 	}

@@ -19,22 +19,24 @@ import (
 
 const saveEvery = time.Second
 
-// ingestPartitions has the nodes ingest the keys that are not done yet. Progress is kept as keys, so it holds
+// doPartitions has the nodes work on the keys that are not done yet. Progress is kept as keys, so it holds
 // however a later attempt cuts its partitions.
-func (t *task) ingestPartitions(ctx context.Context, have *inventory) error {
+func (p *progress) doPartitions(ctx context.Context, work wire.IngestPartitionRequest_Work, have *inventory, done span.Set) error {
+	t := p.task
 	partitions, err := t.cutPartitions(ctx, have)
 	if err != nil {
 		return err
 	}
-	p := t.newProgress(have.rows)
 	rules := &api.ImportSpec{
 		OnExisting: t.spec.OnExisting, OnDuplicate: t.spec.OnDuplicate, DryRun: t.spec.DryRun,
 		UnchangedSince: t.spec.UnchangedSince, ReadIn: t.spec.ReadIn, Unproven: t.spec.Unproven, ReplaceSpan: t.spec.ReplaceSpan,
 	}
 	var tasks []dispatch.Task
 	for _, partition := range partitions {
-		for _, gap := range p.done.Gaps(partition) {
-			req := &wire.IngestPartitionRequest{Job: t.job.ID(), Span: wire.NewSpan(gap), Sources: have.sources, Rules: rules, Author: t.job.Author()}
+		for _, gap := range done.Gaps(partition) {
+			req := &wire.IngestPartitionRequest{
+				Job: t.job.ID(), Span: wire.NewSpan(gap), Sources: have.sources, Rules: rules, Author: t.job.Author(), Work: work, Indexes: t.indexes,
+			}
 			tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
 				return p.ingest(ctx, conn, req)
 			}})
@@ -85,8 +87,11 @@ type progress struct {
 	total uint64
 	saver *job.Saver
 
+	// mu also guards the task's derivers.
 	mu   sync.Mutex
 	done span.Set
+	// indexed counts the partitions that were done after all those of rows.
+	indexed uint64
 }
 
 // newProgress goes on from the checkpoint. A total of zero is unknown.
@@ -100,6 +105,10 @@ func (t *task) newProgress(total uint64) *progress {
 }
 
 func (p *progress) report() {
+	if p.indexed > 0 {
+		p.job.Report("indexing", p.indexed, 0, "partitions")
+		return
+	}
 	phase := api.PhaseIngesting
 	if p.spec.DryRun {
 		phase = "checking"
@@ -127,8 +136,11 @@ func (p *progress) ingest(ctx context.Context, conn grpc.ClientConnInterface, re
 	case resp.Clash != nil:
 		return explain(p.spec, resp.Clash)
 	}
-	p.finish(req.Span.Span(), resp.Result)
-	p.saver.IfDue(func() error { return p.save(ctx, p.checkpoint()) })
+	p.noteEntries(req.Work, resp.Store)
+	if req.Work != wire.IngestPartitionRequest_DERIVE {
+		p.finish(req.Span.Span(), resp.Result)
+		p.saver.IfDue(func() error { return p.save(ctx, p.checkpoint()) })
+	}
 	return nil
 }
 

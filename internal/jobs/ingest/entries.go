@@ -41,13 +41,25 @@ type entries struct {
 // that has one refuses them.
 func (e *entries) needed(w *Writer) (bool, error) {
 	if !e.known && w.until == 0 {
-		entry, err := w.p.statuses.get(w.ctx, w.id)
+		indexes, err := w.p.IndexesOf(w.ctx, w.id)
 		if err != nil {
 			return false, w.failure(err)
 		}
-		e.known, e.indexes, e.listed = true, entry.GetIndexes(), wire.IndexIDs(entry.GetIndexes())
+		e.known, e.indexes, e.listed = true, indexes, wire.IndexIDs(indexes)
 	}
 	return len(e.indexes) > 0, nil
+}
+
+// LeaveEntries tells a new Writer that its caller will stage the rows' entries in some indexes. A range that has any other refuses the rows.
+// That is far cheaper for many rows, since the ranges must merge a Writer's own lots, which overlap.
+func (w *Writer) LeaveEntries(indexes []*wire.Index) {
+	w.entries.known, w.entries.listed = true, wire.IndexIDs(indexes)
+}
+
+// IndexesOf returns the indexes of an import that has begun.
+func (p *Protocol) IndexesOf(ctx context.Context, id uint64) ([]*wire.Index, error) {
+	entry, err := p.statuses.get(ctx, id)
+	return entry.GetIndexes(), err
 }
 
 func (e *entries) add(w *Writer, key, value []byte) error {

@@ -65,6 +65,10 @@ func (m *Mender) round(ctx context.Context) error {
 	shown := map[uint64]bool{}
 	unread := m.readMeanwhile(ctx)
 	for _, state := range m.Held() {
+		// A rejoin has fenced the imports that it gives up, and tells the status table before it lets the range go on (S15).
+		if state.Standby.GetGivingUp() {
+			continue
+		}
 		for _, entry := range m.meanwhile {
 			if missed(state, entry) {
 				suspects[entry.Id] = true
@@ -183,8 +187,11 @@ func (m *Mender) readMeanwhile(ctx context.Context) error {
 	return nil
 }
 
-// reported says whether an import's job has been overruled.
+// reported says whether an import's job has been overruled, or a rejoin has given it up.
 func (m *Mender) reported(ctx context.Context, id uint64) bool {
+	if entry, err := m.Protocol.statuses.get(ctx, id); err == nil && entry.GetUndone() && spanOf(entry).Empty() {
+		return true
+	}
 	record, err := job.Record(ctx, m.Protocol.statuses.db, id)
 	return err == nil && record.Job.State == api.Job_FAILED
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,6 +38,7 @@ func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
 	}{
 		"with no backup":          {nodes: []int{0}},
 		"of three nodes":          {nodes: []int{0, 1, 2}},
+		"of five voters":          {nodes: []int{0, 1, 2, 3, 4}, beforeCopy: func(c *cluster, _ waybill.JobID) { c.awaitVoters(5) }},
 		"of an old node's import": {nodes: []int{0}, beforeCopy: (*cluster).forgetRun},
 		"with a backup that is released while it cannot be read": {
 			nodes: []int{0},
@@ -69,37 +71,57 @@ func TestAbortOutlastsAllDisksBeingPutBack(t *testing.T) {
 	}
 }
 
-// heldBesideASpare holds an import. The run will go on in a node that has no replica, and so knows nothing of the import.
-func heldBesideASpare(t *testing.T) (*cluster, waybill.JobID) {
+// awaitVoters waits until the cluster's own tables have so many.
+func (c *cluster) awaitVoters(want int) {
+	c.eventually("the tables' voters", func() bool {
+		resp, err := c.KV(0).Router().Do(c.t.Context(), &wire.Request{Key: keys.Systems.Start, Describe: &wire.Describe{}})
+		if err != nil {
+			return false
+		}
+		replicas := resp.Routes[0].Range.Replicas
+		return len(replicas) == want && !slices.ContainsFunc(replicas, func(r *wire.Replica) bool { return r.Role == wire.Replica_LEARNER })
+	})
+}
+
+// heldBesideASpare holds an import among three voters, and among five. The run will go on in a node that has no replica,
+// and so knows nothing of the import.
+func heldBesideASpare(t *testing.T, play func(c *cluster, id waybill.JobID, voters []int)) {
 	t.Parallel()
-	c := start(t, 3, blobtest.NewMemory().Faulty, noLevelling)
-	c.awaitProblem("")
-	id := c.hold(numbered("m/", 20, 1, "imported"))
-	c.Restart(c.Add())
-	c.awaitProblem("")
-	nodes, err := c.db.Nodes(t.Context())
-	require.NoError(t, err)
-	require.Zero(t, nodes[3].Replicas)
-	return c, id
+	for _, voters := range [][]int{{0, 1, 2}, {0, 1, 2, 3, 4}} {
+		t.Run(fmt.Sprint(len(voters), " voters"), func(t *testing.T) {
+			c := start(t, len(voters), blobtest.NewMemory().Faulty, func(cfg *server.Config) { cfg.Limits.NoLevelling = true })
+			c.awaitVoters(len(voters))
+			c.awaitProblem("")
+			id := c.hold(numbered("m/", 20, 1, "imported"))
+			c.Restart(c.Add())
+			c.awaitProblem("")
+			nodes, err := c.db.Nodes(t.Context())
+			require.NoError(t, err)
+			require.Zero(t, nodes[len(voters)].Replicas)
+			play(c, id, voters)
+		})
+	}
 }
 
 // Gossip shows no loss here, and need not when disks were put back either.
 func TestHeldImportEndsWithAStopOfAllNodesButASpare(t *testing.T) {
-	c, id := heldBesideASpare(t)
-	for i := range 3 {
-		c.Stop(i)
-	}
-	c.putBack(c.copyDisks(0, 1, 2))
-	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+	heldBesideASpare(t, func(c *cluster, id waybill.JobID, voters []int) {
+		for _, i := range voters {
+			c.Stop(i)
+		}
+		c.putBack(c.copyDisks(voters...))
+		require.ErrorIs(c.t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+	})
 }
 
 func TestAbortOutlastsTheDisksOfAllNodesButASpare(t *testing.T) {
-	c, id := heldBesideASpare(t)
-	saved := c.copyDisks(0, 1, 2)
-	require.NoError(t, c.db.AbortImport(t.Context(), id))
-	c.putBack(saved)
-	require.ErrorIs(t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
-	require.Empty(t, c.scan("m/"))
+	heldBesideASpare(t, func(c *cluster, id waybill.JobID, voters []int) {
+		saved := c.copyDisks(voters...)
+		require.NoError(c.t, c.db.AbortImport(c.t.Context(), id))
+		c.putBack(saved)
+		require.ErrorIs(c.t, failureOf(c.db.CommitImport(c.patience(), id)), waybill.ErrRefused)
+		require.Empty(c.t, c.scan("m/"))
+	})
 }
 
 // forgetRun leaves a job's record as a node of protocol 6 writes it.

@@ -137,8 +137,8 @@ func TestBackupThatRanWhenTheDisksWereCopiedKeepsItsLink(t *testing.T) {
 	c.requireRestores(moment{during.name, link.End, during.rows})
 }
 
-// noLevelling keeps replicas where separate puts them. Their counts are level then, but gossip is slow to show that.
-func noLevelling(cfg *server.Config) { cfg.Limits.NoLevelling = true }
+// noLevelling keeps three replicas of each range where separate puts them. Their counts are level then, but gossip is slow to show that.
+func noLevelling(cfg *server.Config) { cfg.Limits.NoLevelling, cfg.Limits.ThreeVoters = true, true }
 
 // separate moves the replicas of users' ranges toward nodes 4 to 6, and the others' toward 1 to 3, and reports
 // whether all are there. Nodes that share no range cannot tell that each other's disks are old.

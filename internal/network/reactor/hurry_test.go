@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,31 @@ func TestSecondRunnerJoinsSoonerOnlyDuringAHurry(t *testing.T) {
 		r.Hurry(time.Second)
 		require.Zero(t, waitBehindAnother())
 		require.Equal(t, lateAfter/2, waitBehindAnother())
+	})
+}
+
+func TestSecondRunnerJoinsAtOnceIfTheQueueWouldTakeLong(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := New()
+		r.cores = 2
+		burst := func(tasks int, each time.Duration) time.Duration {
+			defer time.Sleep(time.Minute)
+			var done sync.WaitGroup
+			done.Add(tasks)
+			began := time.Now()
+			r.NewTask(Requests, func() {
+				for range tasks {
+					r.NewTask(Requests, func() { time.Sleep(each); done.Done() }).Wake()
+				}
+			}).Wake()
+			done.Wait()
+			return time.Since(began)
+		}
+		const tasks, short, long = 16, lateAfter / 100, lateAfter / 8
+		burst(4*averagedTasks, long)
+		require.Equal(t, tasks*long/2, burst(tasks, long))
+		burst(4*averagedTasks, short)
+		require.Equal(t, tasks*short, burst(tasks, short))
 	})
 }
 

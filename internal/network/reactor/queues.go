@@ -19,9 +19,10 @@ const (
 type queues struct {
 	first, last [classes]*Task
 	served      Class
+	count       int
 }
 
-func (q *queues) empty() bool { return q.first == [classes]*Task{} }
+func (q *queues) empty() bool { return q.count == 0 }
 
 // since returns when the task that has waited longest was woken.
 func (q *queues) since() time.Duration {
@@ -37,6 +38,7 @@ func (q *queues) since() time.Duration {
 func (q *queues) push(t *Task, now time.Duration) {
 	class := t.class
 	t.queuedAt = now
+	q.count++
 	if q.first[class] == nil {
 		q.first[class] = t
 	} else {
@@ -47,6 +49,7 @@ func (q *queues) push(t *Task, now time.Duration) {
 
 // pop needs a task to be there.
 func (q *queues) pop() *Task {
+	q.count--
 	for {
 		q.served = (q.served + 1) % classes
 		if t := q.first[q.served]; t != nil {

@@ -19,9 +19,12 @@ import (
 
 const (
 	// A task that has waited for lateAfter, or a runner that has been in one for so long, calls for another runner.
+	// So does a queue that would take a lone runner so long.
 	lateAfter = time.Millisecond
 	// hurriedAfter takes its place during a [Reactor.Hurry]. It is about what waking a thread takes.
 	hurriedAfter = 100 * time.Microsecond
+	// The time that a task takes is averaged over about averagedTasks.
+	averagedTasks = 64
 	// watchEvery is how often a reactor that is in use looks whether all its runners are held up.
 	watchEvery = 10 * time.Millisecond
 	// A runner may keep its thread and its processor while it sleeps for up to longestNap. Go's monitor does not rest meanwhile.
@@ -54,6 +57,7 @@ type Reactor struct {
 	poller      *poller
 	sockets     map[int32]*Conn
 	looked      time.Duration
+	taskTime    time.Duration
 	// alarm calls watch at alarmAt.
 	alarm   *time.Timer
 	alarmAt time.Duration
@@ -139,9 +143,12 @@ func (r *Reactor) run(w *runner) {
 		w.yield(w.since)
 		t.run()
 		r.mu.Lock()
+		now := r.now()
+		// One that has waited for the disk says little of the next.
+		r.taskTime += (min(now-w.since, lateAfter) - r.taskTime) / averagedTasks
 		w.since, t.running = never, false
 		if t.woken {
-			r.ready.push(t, r.now())
+			r.ready.push(t, now)
 		}
 	}
 	r.runners = slices.DeleteFunc(r.runners, func(other *runner) bool { return other == w })
@@ -227,7 +234,9 @@ func (r *Reactor) pop(w *runner, now time.Duration) *Task {
 	t.woken, t.running, w.since, r.used = false, true, now, true
 	r.wait.Store(int64(now - t.queuedAt))
 	// Each further runner takes a longer wait, so that one burst does not call them all.
-	if now-r.ready.since() > r.patience(now)*time.Duration(r.awake()) {
+	awake := r.awake()
+	late, long := now-r.ready.since() > r.patience(now)*time.Duration(awake), time.Duration(r.ready.count)*r.taskTime > lateAfter
+	if late || long && awake == 1 {
 		r.call(now, r.cores)
 	}
 	r.setAlarm(now + watchEvery)

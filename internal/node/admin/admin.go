@@ -27,6 +27,7 @@ type Config struct {
 	// Defaults are the settings that apply where the policy has none.
 	Defaults policy.Values
 	Members  *member.Table
+	Voters   VoterRule
 	// Measure returns this node's own record with its present load.
 	Measure func() *wire.Member
 	// Certs is nil without TLS.

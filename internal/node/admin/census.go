@@ -19,7 +19,7 @@ type Census struct {
 	Submit func(*wire.Request, func(*wire.Response))
 }
 
-// Served implements wire.Census. It leaves out each range that does not answer at once, which the caller then asks itself.
+// Served implements wire.Census. It leaves out each range that does not answer at once or shows no rows, which the caller then asks itself.
 func (c *Census) Served(context.Context, *wire.ServedRequest) (*wire.ServedResponse, error) {
 	held := c.Held()
 	answers := make(chan *wire.Response, len(held))
@@ -29,7 +29,7 @@ func (c *Census) Served(context.Context, *wire.ServedRequest) (*wire.ServedRespo
 	served, groups := &wire.ServedResponse{Store: c.Self}, map[string]*wire.ServedResponse_Group{}
 	for range len(answers) {
 		resp := <-answers
-		if resp.Redirect || resp.Error != nil || len(resp.Routes) == 0 || resp.Routes[0].Holder != c.Self {
+		if resp.Redirect || resp.Error != nil || len(resp.Routes) == 0 || resp.Routes[0].Holder != c.Self || resp.Routes[0].AwaitsIndex != "" {
 			continue
 		}
 		route := resp.Routes[0]

@@ -48,7 +48,7 @@ func (s *Service) assess(ctx context.Context, p *wire.Policy, node uint32, kind 
 			d.heirs = append(d.heirs, wire.NewStoreID(n.Id, n.Life))
 		}
 	}
-	d.voters = balance.VotersOf(p, zonesOf(slices.DeleteFunc(slices.Clone(nodes), func(n *api.Node) bool { return slices.Contains(d.leaving, n.Id) })))
+	d.voters = s.cfg.Voters.VotersOf(p, zonesOf(slices.DeleteFunc(slices.Clone(nodes), func(n *api.Node) bool { return slices.Contains(d.leaving, n.Id) })))
 	if kind == wire.Order_DECOMMISSION {
 		d.weighRoom(nodes, func(n *api.Node) bool { return slices.Contains(d.leaving, n.Id) })
 	}

@@ -173,7 +173,7 @@ func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStrea
 	}
 	defer leave()
 	send := func(r *wire.Route) error {
-		if req.OnlyUnavailable && r.Holder != 0 {
+		if req.OnlyUnavailable && r.Holder != 0 && r.AwaitsIndex == "" {
 			return nil
 		}
 		out := &api.Range{Id: r.Range.Id, From: keys.Bare(r.Range.Start), To: keys.Bare(r.Range.End), Leaseholder: wire.NodeOf(r.Holder), System: systemOf(r.Range)}
@@ -183,6 +183,8 @@ func (s *Service) ListRanges(req *api.ListRangesRequest, stream grpc.ServerStrea
 		slices.Sort(out.Replicas)
 		if r.Holder == 0 {
 			out.Problem = whyUnavailable(r.Range, s.cfg.Members.Live)
+		} else if r.AwaitsIndex != "" {
+			out.Problem = whyWithheld(r.AwaitsIndex)
 		}
 		return stream.Send(out)
 	}

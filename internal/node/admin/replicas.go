@@ -11,13 +11,18 @@ import (
 	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/placement/balance"
-	"github.com/tallowmere/waybill/internal/placement/maintenance"
 )
 
 // Gossip carries the spans that have five voters, so they are few and short.
 const mostFiveVoterSpans, longestFiveVoterBound = 64, 256
 
-func (s *Service) voters() balance.Voters { return maintenance.Voters(s.cfg.Members) }
+// VoterRule says how many voters each range should have: at present, or under some policy among nodes of some zones.
+type VoterRule interface {
+	Voters() balance.Voters
+	VotersOf(p *wire.Policy, zones []string) balance.Voters
+}
+
+func (s *Service) voters() balance.Voters { return s.cfg.Voters.Voters() }
 
 func zonesOf(nodes []*api.Node) (zones []string) {
 	for _, n := range nodes {
@@ -100,7 +105,7 @@ func (s *Service) checkRoomForFive(ctx context.Context, before, after *wire.Poli
 	if len(nodes) < balance.MostReplicas {
 		return api.Errorf(api.Code_REFUSED, "five replicas take five nodes, and the cluster has %d", len(nodes))
 	}
-	was, will := balance.VotersOf(before, zonesOf(nodes)), balance.VotersOf(after, zonesOf(nodes))
+	was, will := s.cfg.Voters.VotersOf(before, zonesOf(nodes)), s.cfg.Voters.VotersOf(after, zonesOf(nodes))
 	// Nodes tell only the sum of their replicas' sizes. So those are known to grow by two thirds only if all ranges do.
 	if len(before.FiveVoters) > 0 || will.LeastForUsers() == was.LeastForUsers() {
 		return nil

@@ -126,6 +126,7 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeAges(r)
 	f.judgeCertificates(r)
 	f.judgeRanges(r)
+	f.judgeWithheld(r)
 	f.judgeCurrent(r)
 	f.judgeSharedZones(r)
 	f.noteFiveVoters(r)
@@ -266,6 +267,24 @@ func (f findings) judgeRanges(r report) {
 	if f.rangesErr != nil {
 		r.problem("Not all ranges could be checked: %v.", f.rangesErr)
 	}
+}
+
+// judgeWithheld names the ranges that have a holder, and yet refuse reads and writes (N5).
+func (f findings) judgeWithheld(r report) {
+	byIndex := map[string][]*wire.Descriptor{}
+	for _, route := range f.ranges {
+		if route.AwaitsIndex != "" {
+			byIndex[route.AwaitsIndex] = append(byIndex[route.AwaitsIndex], route.Range)
+			r.UnavailableRanges++
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
+		r.problem("Reads and writes wait in %s: %s: %s.", count(len(byIndex[index]), "range"), examples(byIndex[index]), whyWithheld(index))
+	}
+}
+
+func whyWithheld(index string) string {
+	return fmt.Sprintf("writes were lost there, so lookups in the index %q must stop first. That takes seconds, once all ranges of the indexes are served", index)
 }
 
 func (f findings) judgeRecovery(r report) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -23,9 +24,12 @@ const (
 
 // Run compares each of the ranges that this node answers for once in a period, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	last := time.Now()
-	due := s.reviewAtStart(ctx)
-	for looks := 1; s.awaitLook(ctx); looks++ {
+	last, recovered := time.Now(), s.cfg.Recovered()
+	due := s.review(ctx)
+	for looks := 1; s.awaitLook(ctx, recovered); looks++ {
+		if at := s.cfg.Recovered(); at != recovered {
+			recovered, due = at, append(due, s.review(ctx)...)
+		}
 		now, period := time.Now(), s.cfg.Period()
 		for _, r := range s.cfg.Store.Ranges() {
 			if d := r.Route.Range; pace.Round(d.Id, last, period) != pace.Round(d.Id, now, period) && s.answersFor(d) {
@@ -34,29 +38,30 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		last, due = now, span.NewSet(due...)
 		if looks%looksPerReview == 0 {
-			own, _ := s.ownMismatches(ctx) // The next review will do.
+			own, _ := s.mismatchesOf(ctx, s.answersFor) // The next review will do.
 			due = span.NewSet(append(due, own...)...)
 		}
 		due = slices.DeleteFunc(s.checkSlowly(ctx, due), span.Span.Empty)
 	}
 }
 
-// reviewAtStart compares the known mismatches again, since a recovery may have ended them. It returns what is left to compare.
-func (s *Service) reviewAtStart(ctx context.Context) span.Set {
+// review compares the known mismatches again, since a recovery may have ended them. It returns what is left to compare.
+// Each node with a replica does so, as the one that answers for a range changes while that is repaired.
+func (s *Service) review(ctx context.Context) span.Set {
 	for range tryAgain.Attempts(ctx) {
-		if own, err := s.ownMismatches(ctx); err == nil {
+		if own, err := s.mismatchesOf(ctx, func(*wire.Descriptor) bool { return true }); err == nil {
 			return slices.DeleteFunc(s.checkSlowly(ctx, span.NewSet(own...)), span.Span.Empty)
 		}
 	}
 	return nil
 }
 
-// awaitLook notices a shorter period while it waits. It returns false once ctx has ended.
-func (s *Service) awaitLook(ctx context.Context) bool {
+// awaitLook notices a shorter period or another recovery while it waits. It returns false once ctx has ended.
+func (s *Service) awaitLook(ctx context.Context, recovered hlc.Timestamp) bool {
 	const poll = 2 * time.Second
 	for began := time.Now(); ctx.Err() == nil; {
 		left := min(s.cfg.Period()/looksPerPeriod, longestLook) - time.Since(began)
-		if left <= 0 {
+		if left <= 0 || s.cfg.Recovered() != recovered {
 			return true
 		}
 		pace.Sleep(ctx, min(left, pace.Coarse(poll)))
@@ -80,12 +85,13 @@ func (s *Service) checkSlowly(ctx context.Context, due span.Set) span.Set {
 	return due
 }
 
-func (s *Service) ownMismatches(ctx context.Context) (own []span.Span, _ error) {
+// mismatchesOf returns the known ones in some of the store's ranges.
+func (s *Service) mismatchesOf(ctx context.Context, wanted func(*wire.Descriptor) bool) (own []span.Span, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTime)
 	defer cancel()
 	all, err := s.mismatches(ctx)
 	for _, m := range all {
-		if r := s.cfg.Store.Lookup(m.Start, false); r != nil && s.answersFor(r.Range) {
+		if r := s.cfg.Store.Lookup(m.Start, false); r != nil && wanted(r.Range) {
 			own = append(own, keysOf(m))
 		}
 	}

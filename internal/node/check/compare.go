@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/retry"
@@ -39,7 +40,9 @@ type Config struct {
 	Members *member.Table
 	// Period returns how often each range is compared in the background.
 	Period func() time.Duration
-	Logger *slog.Logger
+	// Recovered returns when the last recovery ended, or zero.
+	Recovered func() hlc.Timestamp
+	Logger    *slog.Logger
 }
 
 // comparison is the outcome for some keys of one range.

@@ -151,6 +151,9 @@ func (b *batchStream) serve(calls []*api.Call, m *message) error {
 			wait, err = b.turnOf(call)
 		}
 		switch {
+		case err != nil && wait > 0:
+			refused := &api.Call{Id: call.Id} // The call itself would keep its message.
+			time.AfterFunc(wait, func() { b.refuse(refused, err) })
 		case err != nil:
 			if id := call.Step.GetTransaction(); id != 0 { // Any error ends it.
 				b.step(&api.Call{Id: call.Id, Step: &api.Step{Transaction: id, Abandon: true}}, m)

@@ -17,11 +17,12 @@ const longestTurn = 2 * time.Millisecond
 type scanTurns struct {
 	// idle, unless nil, is Local.Idle.
 	idle  func() time.Duration
+	rest  func(worked time.Duration) time.Duration
 	taken chan struct{}
 }
 
-func newScanTurns(idle func() time.Duration) scanTurns {
-	return scanTurns{idle, make(chan struct{}, max(cores.Available()/2, 1))}
+func newScanTurns(idle func() time.Duration, rest func(time.Duration) time.Duration) scanTurns {
+	return scanTurns{idle, rest, make(chan struct{}, max(cores.Available()/2, 1))}
 }
 
 // take waits for a turn to send one message, or until ctx ends.
@@ -34,8 +35,10 @@ func (t scanTurns) take(ctx context.Context) (leave func()) {
 	case <-ctx.Done():
 		return func() {}
 	}
+	began := time.Now()
 	release := sync.OnceFunc(func() {
 		if len(t.taken) == cap(t.taken) {
+			time.Sleep(t.rest(time.Since(began)))
 			pace.Pause()
 		}
 		<-t.taken

@@ -13,7 +13,7 @@ import (
 func TestLongScansTakeTurnsOnlyBesideOtherClientsAndNoneKeepsOne(t *testing.T) {
 	for idle, rounds := range map[time.Duration]time.Duration{0: 2, time.Hour: 0} {
 		bubble.Test(t, func(t *testing.T) {
-			turns, began := newScanTurns(func() time.Duration { return idle }), time.Now()
+			turns, began := newScanTurns(func() time.Duration { return idle }, func(time.Duration) time.Duration { return 0 }), time.Now()
 			var scans sync.WaitGroup
 			for range 3 * cap(turns.taken) {
 				scans.Go(func() { t.Cleanup(turns.take(t.Context())) }) // Its caller reads nothing.

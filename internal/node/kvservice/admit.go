@@ -1,6 +1,7 @@
 package kvservice
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -213,8 +214,20 @@ func (st *stream) admit(requests []*wire.Request) *job {
 	return newJob(st, now)
 }
 
-// Credit returns what the node's own router may have in flight.
-func (s *Server) Credit(inFlight int) admission.Credit {
-	s.admission.NoteUse(uint32(inFlight))
-	return s.admission.Credit()
+// Credits returns what the node's own router may have in flight.
+func (s *Server) Credits(inFlight admission.Weights) admission.Credits {
+	s.admission.NoteUse(inFlight)
+	return s.admission.Credits()
+}
+
+// inFlight returns what a batch tells of its router's use of credit.
+func inFlight(in *wire.RequestBatch) admission.Weights {
+	all := min(in.InFlight, math.MaxInt32)
+	reads := min(in.ReadsInFlight, all)
+	return admission.Weights{admission.Writes: int32(all - reads), admission.Reads: int32(reads)}
+}
+
+// grant has a batch tell of new credit, or of none if that is zero.
+func grant(news *wire.ResponseBatch, c admission.Credits) {
+	news.Credit, news.ReadCredit = uint32(c[admission.Writes]), uint32(c[admission.Reads])
 }

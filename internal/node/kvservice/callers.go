@@ -12,13 +12,13 @@ import (
 
 func (st *stream) ruled() bool { return st.fromClient && st.server.admission.Callers.Ruled() }
 
-// credit returns what the stream's router may have in flight.
-func (st *stream) credit() admission.Credit {
+// credits returns what the stream's router may have in flight.
+func (st *stream) credits() admission.Credits {
 	c := st.server.admission
 	if !st.ruled() {
-		return c.Credit()
+		return c.Credits()
 	}
-	return min(c.Credit(), c.Callers.Credit(st.label))
+	return c.Credits().AtMost(c.Callers.Credit(st.label))
 }
 
 // takeTurns charges a batch to the caller's name, and takes out the requests that cannot start now.
@@ -50,7 +50,7 @@ func (st *stream) heldBack(req *wire.Request, start func(*wire.Request)) bool {
 	}
 	s, long := st.server, req.LongRead() && !req.InTxn
 	callers := &s.admission.Callers
-	work := admission.Work{Rows: req.Rows(), Begun: !req.Begins() && !long, Patience: time.Duration(req.TimeoutMs) * time.Millisecond, From: &st.sender}
+	work := admission.Work{Rows: req.Rows(), Begun: !opens(req) && !long, Patience: time.Duration(req.TimeoutMs) * time.Millisecond, From: &st.sender}
 	work.Hedge = req.Hedge
 	wait, err := callers.Turn(st.label, work)
 	switch {
@@ -83,6 +83,11 @@ func (st *stream) heldBack(req *wire.Request, start func(*wire.Request)) bool {
 		}
 	})
 	return true
+}
+
+// opens reports whether a request is a transaction's first. That for a hot key's lock is urgent, but nobody waits for it yet.
+func opens(req *wire.Request) bool {
+	return req.Begins() || req.Get.GetEarly() && !req.Begun && req.Get.GetClaim().GetPosition() == 0
 }
 
 // chargeScan is told of each answer. A scan's request has counted as its first row.

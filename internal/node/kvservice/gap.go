@@ -12,7 +12,7 @@ const (
 	// A node that gets fewer requests a second than this can afford a packet for each.
 	busyRate = 5000
 	// Otherwise its routers share about this many packets a second.
-	packetRate = 5000
+	packetRate = 4000
 	// Timers cannot keep a shorter gap, and a longer one would take too much of a read's time.
 	shortestGap, longestGap = time.Millisecond, 4 * time.Millisecond
 	// With more streams than this, a busy node asks its clients to use relays.

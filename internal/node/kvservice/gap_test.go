@@ -21,7 +21,8 @@ func TestOnlyABusyNodeWithManyRoutersAsksForGaps(t *testing.T) {
 		return m.wanted()
 	}
 	require.Zero(t, after(1, 100_000))
-	require.Equal(t, 3*time.Millisecond, after(16, 50_000))
+	require.Equal(t, 3*time.Millisecond, after(12, 50_000))
+	require.Equal(t, longestGap, after(16, 50_000))
 	require.False(t, m.crowded.Load())
 	require.Equal(t, longestGap, after(200, 50_000))
 	require.True(t, m.crowded.Load())

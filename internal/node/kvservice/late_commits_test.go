@@ -10,14 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 // Bug 2781: commits take 0.3 s however few there are, as behind slow followers. Gets need nothing but the node's memory.
 func TestCommitsThatWaitForPeersHoldNoGetBack(t *testing.T) {
-	if known.Issue(t, "Reads wait while their node's commits are slow", "a get waited") {
-		return
-	}
 	simulate(t, func(c *cluster) {
 		r := c.open(1)
 		c.nodes[1].store.interceptIsBrief = true

@@ -17,7 +17,8 @@ import (
 const (
 	// While the node serves other clients, a page has at most briefRows, which take about half a millisecond.
 	briefRows = 4096
-	// And a worker pauses after each stint.
+	leastRows = 256
+	// And a worker rests after each stint, for as long as keeps cores idle.
 	stint = 400 * time.Microsecond
 )
 
@@ -37,17 +38,40 @@ func (s *Server) longWorkersAllowed() int {
 	return allowed
 }
 
+// costOf returns the work that a page counts as, given how long it took to read.
+func costOf(req *wire.Request, took time.Duration) time.Duration {
+	switch {
+	case req.Export != nil:
+		return took / 4 // A feed must outrun the writes to catch up.
+	case req.Scan.CountUpTo == 0:
+		return 3 * took // Its rows are yet to be sent, and perhaps passed on.
+	}
+	return took
+}
+
+// pageRows shrinks pages while the workers rest anyway, since other answers wait while one is sent and decoded. A count sends no rows.
+func (s *Server) pageRows(scan *wire.Scan) uint32 {
+	if scan.CountUpTo != 0 {
+		return briefRows
+	}
+	return uint32(max(briefRows*s.admission.Spare.Duty(), leastRows))
+}
+
 // startLong queues a long read. serve is told how long it has waited.
 func (s *Server) startLong(req *wire.Request, serve func(waited time.Duration)) {
 	arrived := s.mono()
 	s.long.add(func() {
 		began, polite := s.mono(), s.servesOthers()
 		if polite && req.Scan != nil {
-			req.Scan.Limit = min(cmp.Or(req.Scan.Limit, briefRows), briefRows)
+			rows := s.pageRows(req.Scan)
+			req.Scan.Limit = min(cmp.Or(req.Scan.Limit, rows), rows)
 		}
 		serve(began - arrived)
-		if polite && s.long.worked.Add(int64(s.mono()-began)) > int64(stint) {
-			s.long.worked.Store(0)
+		if !polite {
+			return
+		}
+		if s.long.worked.Add(int64(costOf(req, s.mono()-began))) > int64(stint) {
+			time.Sleep(s.admission.Spare.Rest(time.Duration(s.long.worked.Swap(0))))
 			pace.Pause()
 		}
 	}, false)

@@ -94,7 +94,10 @@ func TestCommitThatNeverHadCreditAppliedNothing(t *testing.T) {
 		r, release := c.open(1), c.keep("a")
 		var calls sync.WaitGroup
 		for range 1000 {
-			calls.Go(func() { c.mustGet(r, "a") })
+			calls.Go(func() {
+				_, err := r.Commit(c.t.Context(), increment("a", 1))
+				assert.NoError(c.t, err)
+			})
 		}
 		time.Sleep(10 * time.Millisecond)
 		_, err := r.Commit(c.within(50*time.Millisecond), increment("b", 1))

@@ -62,7 +62,7 @@ type stream struct {
 	frames    []*rpc.Frame
 	news      wire.ResponseBatch
 	moveSeq   uint64
-	granted   admission.Credit
+	granted   admission.Credits
 	toldRun   run.ID
 
 	// rereading has a token while a read waits for room for its answer. The others wait for that.
@@ -84,10 +84,11 @@ func (s *Server) serveStream(conn *rpc.Stream, fromClient bool) error {
 	st.out.init(s.admission, conn.Account(), s.reactor.NewTask(reactor.Answers, st.flush))
 	st.blocked, st.rereading, st.resubmit = make(chan struct{}, 1), make(chan struct{}, 1), s.Submit
 	conn.OnProgress(st.noteProgress)
-	st.granted = min(st.credit(), firstCredit)
+	opening := min(st.credits()[admission.Writes], firstCredit)
+	st.granted = admission.Credits{opening, opening}
 	_, st.moveSeq = s.store.MovesSince(0)
 	first := &wire.ResponseBatch{
-		Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(st.granted), GivenUp: s.node.CountGivenUp(),
+		Cluster: s.node.Cluster, Store: s.node.Self, Clock: s.node.Clock.Trusted(), Credit: uint32(opening), GivenUp: s.node.CountGivenUp(),
 		Run: st.newRun(), ChecksRuns: s.node.Run != nil, Hedges: s.node.Hedges(),
 	}
 	if conn.Send(first) != nil {
@@ -164,7 +165,7 @@ func (st *stream) read(into *wire.RequestBatch) (held share, err error) {
 
 // takeBatch serves what it can of a batch without waiting, and leaves the rest to the workers.
 func (st *stream) takeBatch(in *wire.RequestBatch, frame share) {
-	st.server.admission.NoteUse(in.InFlight)
+	st.server.admission.NoteUse(inFlight(in))
 	requests := len(in.Gets) + len(in.Requests) + len(in.Forwarded)
 	st.server.gaps.note(st.server.mono(), &st.gapPeriod, requests, in.Steady, st.server.reactor.RestAs)
 	st.sample(in, requests)
@@ -362,9 +363,10 @@ func (st *stream) write(send func(*rpc.Frame) (whole bool, err error)) {
 		news.Moves, st.moveSeq = s.store.MovesSince(st.moveSeq)
 		news.Moves, news.Run = st.veiledMoves(news.Moves), st.newRun()
 		news.Hedges = s.node.Hedges()
-		news.Credit = 0
-		if credit := st.credit(); credit != st.granted {
-			st.granted, news.Credit = credit, uint32(credit)
+		grant(news, admission.Credits{})
+		if credits := st.credits(); credits != st.granted {
+			st.granted = credits
+			grant(news, credits)
 		}
 		f.Append(news, news.SizeVT())
 		switch whole, err := send(f); {

@@ -3,6 +3,7 @@ package preflight
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 )
+
+const tableTimeout = 2 * time.Second
 
 // List is a node's join list, and its way to ask the nodes there.
 type List struct {
@@ -63,6 +66,8 @@ func (l List) Identify(ctx context.Context, addresses []string) []enrol.Sighting
 
 // AskTable returns another node's member table, and tells it nothing.
 func (l List) AskTable(ctx context.Context, cluster uint64, address string) (*wire.Gossip, error) {
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
 	conn, err := l.dial(address)
 	if err != nil {
 		return nil, err

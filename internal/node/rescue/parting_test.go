@@ -37,7 +37,7 @@ func (p *partition) isApart(address string) bool {
 func (p *partition) option(cfg *server.Config) {
 	own := cfg.Listener.Addr().String()
 	cfg.Listener = deafListener{cfg.Listener, func() bool { return p.deaf.Load() && p.isApart(own) }}
-	cfg.Limits.NoLevelling = true
+	cfg.Limits.NoLevelling, cfg.Limits.ThreeVoters = true, true
 	cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		if p.isApart(own) != p.isApart(address) {
 			return nil, errors.New("cut off")

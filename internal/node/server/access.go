@@ -56,7 +56,7 @@ func requestBytes(method string) int {
 
 // checkCall refuses a gRPC call whose caller expects another cluster. The answer to a public one names the node's.
 func (n *Node) checkCall(ctx context.Context, method string) error {
-	own := n.standing.Load().identity.GetCluster()
+	own := n.standing.Load().Identity.GetCluster()
 	if own != 0 && isPublic(strings.TrimPrefix(method, "/")) {
 		headers := metadata.Pairs(clusterid.Header, clusterid.Name(own), givenUpHeader, strconv.Itoa(n.givenUp()))
 		n.tellOfFence(func(name, value string) { headers.Set(name, value) })
@@ -73,7 +73,7 @@ func (n *Node) checkCall(ctx context.Context, method string) error {
 // checkCluster does the same about clusters for HTTP.
 func (n *Node) checkCluster(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		own := n.standing.Load().identity.GetCluster()
+		own := n.standing.Load().Identity.GetCluster()
 		if own != 0 {
 			w.Header().Set(clusterid.Header, clusterid.Name(own))
 			w.Header().Set(givenUpHeader, strconv.Itoa(n.givenUp()))

@@ -81,10 +81,9 @@ func (s *BackupServer) open(ctx context.Context, url string, present hlc.Timesta
 }
 
 func (s *BackupServer) serve(store *frombackup.Store) {
-	// What a backup says of a time never changes, so there is one run for good.
 	router := route.NewNode(route.NodeConfig{
 		Cluster: clusterid.Name(s.Cluster), Self: frombackup.ID, Clock: hlc.NewClock(s.cfg.Wall), Members: onlyMember(s.cfg.Advertise),
-		Run: func() run.Run { return run.Run{ID: 1} }, RPC: s.cfg.rpcOptions(),
+		Run: func() run.Run { return store.Run }, RPC: s.cfg.rpcOptions(),
 	})
 	budget := admission.NewController(s.cfg.Limits.Admission)
 	requests := kvservice.Start(kvservice.Config{Store: store, Router: router, Logger: s.cfg.Logger, Admission: budget, MayBeStandby: func() bool { return true }})

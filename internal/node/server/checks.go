@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/preflight"
+	"github.com/tallowmere/waybill/internal/node/startup"
 )
 
 // list returns the join list.
@@ -19,10 +20,24 @@ func (inc *incarnation) listed(ctx context.Context) rpc.List {
 	return inc.cfg.list().Resolve(ctx, inc.cfg.Join, inc.members.Everyone())
 }
 
+// inquire returns the task that has a restarted store's disk checked.
+func (inc *incarnation) inquire(recovered bool) func(context.Context) {
+	cfg := inc.cfg
+	inc.inquiry.Started = startup.Started{
+		Identity: inc.identity, List: cfg.list(), Dir: cfg.Dir, Nonce: inc.nonce, Aliased: cfg.Advertise != cfg.Listener.Addr().String(), Recovered: recovered,
+		Members: inc.members, Liveness: inc.liveness, Store: inc.store, Greet: inc.network.Greet, Gone: inc.gone, Logger: inc.log,
+	}
+	return func(ctx context.Context) {
+		if err := inc.inquiry.Run(ctx); err != nil {
+			inc.twin <- err
+		}
+	}
+}
+
 func (n *Node) checks() preflight.Node {
 	return preflight.Node{
 		List: n.cfg.list(), FS: n.cfg.FS, Dir: n.cfg.Dir, LocalStores: n.cfg.LocalStores, Logger: n.cfg.Logger, Wall: n.clock.Wall,
-		Nonce: func() uint64 { return n.standing.Load().nonce }, FormerClusters: n.formerClusters,
+		Nonce: func() uint64 { return n.standing.Load().Nonce }, FormerClusters: n.formerClusters,
 	}
 }
 

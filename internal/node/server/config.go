@@ -105,7 +105,10 @@ type Limits struct {
 	// NoLevelling keeps the node from levelling or shedding replicas and leases, so that they stay where a test has put them.
 	// It is off because stores would drift apart, and is only for such tests. See journal/bugs/test-changes.md.
 	NoLevelling bool
-	// NoPermits replaces the default of the setting quick_failover with off. It is for those tests too, where they run on real time.
+	// ThreeVoters leaves the cluster's own ranges with three voters unless five are asked for, as among three zones. It is off because
+	// two nodes can then stop them, and is only for tests that need three without zones. See journal/decisions/five-voters.md.
+	ThreeVoters bool
+	// NoPermits replaces the default of the setting quick_failover with off. It is for the tests that place leases, where they run on real time.
 	NoPermits bool
 	// DirectPeers goes to the router.
 	DirectPeers int

@@ -94,7 +94,7 @@ func (n *Node) serveConsole(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, refusal.Error(), http.StatusForbidden)
 	case s.incarnation == nil:
 		w.Header().Set("Refresh", "5")
-		http.Error(w, s.whyNotServing().Error(), http.StatusServiceUnavailable)
+		http.Error(w, s.WhyNotServing().Error(), http.StatusServiceUnavailable)
 	default:
 		s.incarnation.console.ServeHTTP(w, r)
 	}

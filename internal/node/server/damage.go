@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/retry"
@@ -77,7 +78,10 @@ func (inc *incarnation) checkEvery() time.Duration {
 func (inc *incarnation) scrub(ctx context.Context) { inc.storage.engine.Scrub(ctx, inc.checkEvery) }
 
 func (inc *incarnation) startChecks() *check.Service {
-	checks := check.New(inc.server, check.Config{DB: inc.db, Store: inc.store, Members: inc.members, Period: inc.checkEvery, Logger: inc.log})
+	checks := check.New(inc.server, check.Config{
+		DB: inc.db, Store: inc.store, Members: inc.members, Period: inc.checkEvery, Logger: inc.log,
+		Recovered: func() hlc.Timestamp { return inc.recovery.Order().Done },
+	})
 	inc.background(checks.Run)
 	return checks
 }

@@ -23,7 +23,7 @@ type diagnostics struct {
 func (d diagnostics) running() (*incarnation, error) {
 	s := d.n.standing.Load()
 	if s.incarnation == nil {
-		return nil, s.whyNotServing()
+		return nil, s.WhyNotServing()
 	}
 	return s.incarnation, nil
 }

@@ -40,7 +40,7 @@ func (inc *incarnation) facts() serving.Facts {
 func (n *Node) facts() serving.Facts {
 	s := n.standing.Load()
 	if s.incarnation == nil {
-		return serving.Facts{NoStore: s.whyNotServing(), Revocable: n.cfg.Certs != nil && s.identity != nil}
+		return serving.Facts{NoStore: s.WhyNotServing(), Revocable: n.cfg.Certs != nil && s.Identity != nil}
 	}
 	return s.incarnation.facts()
 }

@@ -20,7 +20,7 @@ import (
 
 // startOnThree returns a cluster whose ranges all lie on its first three nodes, and a client of the first.
 func startOnThree(t *testing.T, nodes int) (*servertest.Cluster, *waybill.DB) {
-	c := servertest.Start(t, 3, func(cfg *server.Config) { cfg.Limits.NoLevelling = true })
+	c := servertest.Start(t, 3, func(cfg *server.Config) { cfg.Limits.NoLevelling, cfg.Limits.ThreeVoters = true, true })
 	db, err := waybill.Open(t.Context(), c.Endpoints()[:1])
 	require.NoError(t, err)
 	t.Cleanup(func() { db.Close() })

@@ -113,5 +113,5 @@ func (n *Node) serveAPI(w http.ResponseWriter, r *http.Request) {
 		s.incarnation.api.ServeHTTP(w, r)
 		return
 	}
-	refuse(w, http.StatusServiceUnavailable, s.whyNotServing())
+	refuse(w, http.StatusServiceUnavailable, s.WhyNotServing())
 }

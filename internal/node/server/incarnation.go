@@ -33,6 +33,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/rescue/live"
 	"github.com/tallowmere/waybill/internal/node/rewind"
 	"github.com/tallowmere/waybill/internal/node/serving"
+	"github.com/tallowmere/waybill/internal/node/startup"
 	"github.com/tallowmere/waybill/internal/placement/maintenance"
 	"github.com/tallowmere/waybill/internal/placement/slowness"
 	"github.com/tallowmere/waybill/internal/ranges/liveness"
@@ -76,7 +77,7 @@ type incarnation struct {
 	stale     chan struct{}
 	markStale func()
 	faults    faults
-	inquiry   inquiry
+	inquiry   startup.Inquiry
 	asides    asides
 	// twin gets the reason to exit if the store has missed a recovery, or another process runs it. nonce tells this one from that.
 	twin  chan error
@@ -92,6 +93,8 @@ type incarnation struct {
 	unavailable atomic.Int64
 	// informedAt is when the node last had the newest revocations of a peer, or of the cluster's table.
 	informedAt atomic.Pointer[time.Time]
+	// founded has the answer to the caller of Init that began this incarnation, if one did. Only the node's own loop uses it.
+	founded map[string]initReply
 	// stops undo the steps that started the incarnation, and run in reverse.
 	stops []func()
 }
@@ -100,11 +103,11 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	inc := &incarnation{
 		cfg: &n.cfg, identity: identity, events: n.events, began: time.Now(),
 		log:  slog.New(slog.NewMultiHandler(n.cfg.Logger.With("node", wire.NodeOf(identity.Store)).Handler(), n.events.Warnings())),
-		twin: make(chan error, 1), nonce: n.standing.Load().nonce,
+		twin: make(chan error, 1), nonce: n.standing.Load().Nonce,
 		stale: make(chan struct{}), registered: make(chan struct{}), admission: admission.NewController(n.cfg.Limits.Admission),
 	}
 	inc.markStale, inc.faults.stopped = sync.OnceFunc(func() { close(inc.stale) }), make(chan error, 1)
-	inc.inquiry.inc, inc.inquiry.recovered = inc, n.dir.Exists(n.dir.Store().Loss)
+	recovered := n.dir.Exists(n.dir.Store().Loss)
 	inc.asides.inc, inc.asides.dir = inc, n.dir
 	inc.faults.reads = n.reads
 	inc.faults.patience, inc.faults.endPatience = context.WithCancel(n.ctx)
@@ -156,7 +159,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterSealsServer(inc.server, sealServer{inc: inc})
 	inc.publish()
 	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
-	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquiry.run, inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
+	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquire(recovered), inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
 	inc.background(inc.storeEvents, inc.sweepEvents, inc.tellOfMembers, inc.tellOfRanges, inc.keepOrders(n.dir.Store().Root), inc.keepInformed)
 	return inc, nil
 }

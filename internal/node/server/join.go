@@ -12,70 +12,40 @@ import (
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/cluster/member"
 	"github.com/tallowmere/waybill/internal/network/rpc"
-	"github.com/tallowmere/waybill/internal/node/preflight"
+	"github.com/tallowmere/waybill/internal/node/startup"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
 const (
-	joinEvery     = 100 * time.Millisecond
 	rereadEvery   = 2 * time.Second
 	complainEvery = 10 * time.Second
 )
 
-func (s *standing) whyNotServing() error {
-	switch {
-	case s.muster != nil:
-		return s.muster.explain()
-	case s.unusable != nil && s.cannotJoin != nil:
-		return api.Errorf(api.Code_UNAVAILABLE, "the node is waiting to rejoin its cluster, because %v; it cannot yet: %v", s.unusable, s.cannotJoin)
-	case s.unusable != nil:
-		return api.Errorf(api.Code_UNAVAILABLE, "the node is waiting to rejoin its cluster, because %v", s.unusable)
-	case s.identity != nil || s.founding:
-		return api.Errorf(api.Code_UNAVAILABLE, "the node is starting")
-	case s.cannotJoin != nil:
-		return api.Errorf(api.Code_UNAVAILABLE, "the node cannot join a cluster yet: %v", s.cannotJoin)
-	default:
-		return api.Errorf(api.Code_UNAVAILABLE, "the node belongs to no cluster yet: run 'waybill init', or check its --join list")
-	}
-}
-
 // joinOrFound tries to join, and takes calls to Init, until the node has a store or is closed.
 func (n *Node) joinOrFound() error {
 	s := n.standing.Load()
-	if s.unusable != nil && len(n.contacts()) == 0 {
-		return fmt.Errorf("%w, and no other node is known that could replace it: pass --join, or restore a backup into a new cluster", s.unusable)
+	if s.Unusable != nil && len(n.contacts()) == 0 {
+		return fmt.Errorf("%w, and no other node is known that could replace it: pass --join, or restore a backup into a new cluster", s.Unusable)
 	}
-	n.cfg.Logger.Warn(s.whyNotServing().Error(), "address", n.cfg.Advertise)
-	req := &wire.JoinRequest{
-		Cluster: cmp.Or(s.identity.GetCluster(), n.cfg.Cluster), Previous: s.identity.GetStore(),
-		Address: n.cfg.Advertise, Nonce: s.nonce, Protocol: n.cfg.Protocol.Newest,
+	n.cfg.Logger.Warn(s.WhyNotServing().Error(), "address", n.cfg.Advertise)
+	_, foreign := errors.AsType[foreignError](s.Unusable)
+	applicant := startup.Applicant{
+		Request: &wire.JoinRequest{
+			Cluster: cmp.Or(s.Identity.GetCluster(), n.cfg.Cluster), Previous: s.Identity.GetStore(),
+			Address: n.cfg.Advertise, Nonce: s.Nonce, Protocol: n.cfg.Protocol.Newest,
+		},
+		Previous: s.Identity, Foreign: foreign, Dial: n.cfg.dial, Dir: n.dir, DirName: n.cfg.Dir, Logger: n.cfg.Logger,
 	}
-	var complained, reread time.Time
-	unread := s.unusable != nil && s.unusable != errRetired && len(n.sectors.suspects()) > 0 //nolint:errorlint // Is goes by the code alone.
+	var reread time.Time
+	unread := s.Unusable != nil && s.Unusable != errRetired && len(n.sectors.suspects()) > 0 //nolint:errorlint // Is goes by the code alone.
 	for n.current() == nil {
-		contacts := n.contactList()
-		granted, err := enrol.Dial(n.cfg.dial).Join(n.ctx, contacts.Addresses, contacts.Aliases, req)
-		switch {
-		case err == nil:
-			identity := &wire.Identity{Cluster: granted.Table.GetCluster(), Store: granted.Store}
-			if _, foreign := errors.AsType[foreignError](s.unusable); granted.PreviousSpare && !foreign {
-				if next, err := n.dir.NextAside(); err == nil { // Otherwise the old store is kept.
-					identity.SpareAside = next
-				}
-			}
-			return n.adopt(identity, granted.Table)
-		case api.HasCode(err, api.Code_ABORTED):
+		switch identity, table, err := applicant.Try(n.ctx, n.contactList()); {
+		case err != nil:
 			return err
-		case api.HasCode(err, api.Code_ALREADY_EXISTS) && s.identity != nil:
-			// Were it to go on asking, it would end that node's life at its next restart.
-			return errors.Join(preflight.Displaced(n.cfg.Dir, s.identity, err.Error()), n.dir.Displace(s.identity))
-		case api.HasCode(err, api.Code_NOT_FOUND):
-			err = nil
-		case time.Since(complained) > complainEvery:
-			n.cfg.Logger.Warn("cannot join yet", "error", err)
-			complained = time.Now()
+		case identity != nil:
+			return n.adopt(identity, table)
 		}
-		n.update(func(s *standing) { s.cannotJoin = err })
+		n.update(func(s *standing) { s.CannotJoin = applicant.Hindrance })
 		if unread && time.Since(reread) > rereadEvery {
 			if reread = time.Now(); n.sectors.readable() {
 				n.cfg.Logger.Warn("the disk can be read again, so the store is tried once more")
@@ -91,7 +61,7 @@ func (n *Node) joinOrFound() error {
 			if err := n.found(call); err != nil {
 				return err
 			}
-		case <-time.After(joinEvery):
+		case <-time.After(startup.RetryEvery):
 		}
 	}
 	return nil

@@ -117,7 +117,9 @@ func (s scrape) node(inc *incarnation) {
 
 func (s scrape) admission(c *admission.Controller) {
 	s.gauge("load", "How long clients' queued work takes, as a share of its target. Above 1, their credit is cut.", c.Load())
-	s.gauge("credit_calls", "Calls that each client may have in flight at this node.", float64(c.Credit())/float64(admission.OneCall))
+	credits := c.Credits()
+	s.gauge("credit_calls", "Commits and locking reads that each client may have in flight at this node.", float64(credits[admission.Writes])/float64(admission.OneCall))
+	s.gauge("read_credit_calls", "Plain reads that it may have besides.", float64(credits[admission.Reads])/float64(admission.OneCall))
 	for i, usage := range c.Usage() {
 		class := admission.Class(i).String()
 		s.gauge("admitted_calls", "Calls that hold the node's budget.", float64(usage.Held.Calls), "class", class)

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,7 @@ import (
 	"github.com/tallowmere/waybill/internal/node/diskhealth"
 	"github.com/tallowmere/waybill/internal/node/preflight"
 	"github.com/tallowmere/waybill/internal/node/rescue/share"
+	"github.com/tallowmere/waybill/internal/node/startup"
 	"github.com/tallowmere/waybill/internal/storage/datadir"
 )
 
@@ -72,24 +72,13 @@ type Node struct {
 	inits    chan initRequest
 	// diskCurrent says that this process made the store or has finished an inquiry for it. Only the node's own loop uses it.
 	diskCurrent bool
-	// lastCall is the latest call, while joining, from a node that took this one for a member of its cluster.
-	lastCall atomic.Pointer[memberCall]
+	calls       startup.Calls
 }
 
-// standing is where a node stands towards its cluster. Only the node's own loop replaces it.
+// standing is replaced only by the node's own loop.
 type standing struct {
-	nonce uint64
-	since time.Time // when the nonce was drawn
-	// identity is what the disk names, if anything.
-	identity *wire.Identity
-	// unusable says why the store on the disk cannot run.
-	unusable error
-	// cannotJoin says why the last attempt to join failed, if a cluster was there to join.
-	cannotJoin  error
-	founding    bool
+	startup.Standing
 	incarnation *incarnation
-	// muster is set while the store waits to carry out its share of a recovery.
-	muster *muster
 }
 
 // Start opens the node's store, if it has a usable one, and serves in the background.
@@ -167,7 +156,7 @@ func (n *Node) startStore(identity *wire.Identity, err error) error {
 func (n *Node) unlessDamaged(err error) error {
 	if api.HasCode(err, api.Code_DAMAGED) {
 		probeDamaged.Hit()
-		n.update(func(s *standing) { s.unusable = err })
+		n.update(func(s *standing) { s.Unusable = err })
 		return nil
 	}
 	return err
@@ -182,17 +171,17 @@ func (n *Node) update(edit func(*standing)) {
 }
 
 func (n *Node) beginJoining(identity *wire.Identity, unusable error) {
-	n.standing.Store(&standing{nonce: rand.Uint64() | 1, since: time.Now(), identity: identity, unusable: unusable})
+	n.standing.Store(&standing{Standing: startup.NewStanding(identity, unusable)})
 	n.shared.handTo(n.newJoiningServer(), true)
 }
 
 func (n *Node) beginIncarnation(identity *wire.Identity) error {
-	n.update(func(s *standing) { s.identity = identity })
+	n.update(func(s *standing) { s.Identity = identity })
 	inc, err := startIncarnation(n, identity)
 	if err != nil {
 		return err
 	}
-	n.update(func(s *standing) { s.incarnation, s.unusable = inc, nil })
+	n.update(func(s *standing) { s.incarnation, s.Unusable = inc, nil })
 	n.shared.handTo(inc.server, false)
 	n.checks().NoteStore()
 	inc.log.Info("serving", "address", n.cfg.Advertise, "life", wire.LifeOf(identity.Store))
@@ -204,8 +193,8 @@ func (n *Node) run() (err error) {
 	for err == nil && n.ctx.Err() == nil {
 		if s := n.standing.Load(); s.incarnation != nil {
 			err = n.serve(s.incarnation)
-		} else if s.muster != nil {
-			err = n.awaitSurvivors(s.muster)
+		} else if s.Muster != nil {
+			err = n.awaitSurvivors(s)
 		} else if err = n.joinOrFound(); n.ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil // It was closed while it made its store.
 		}
@@ -238,7 +227,7 @@ func (n *Node) serve(inc *incarnation) error {
 		case <-n.ctx.Done():
 			return nil
 		case req := <-n.inits:
-			req.reply <- initReply{err: preflight.HasCluster("this node", inc.identity.Cluster)}
+			inc.answerInit(req)
 		case err := <-inc.faults.stopped:
 			return n.reopen(inc, err)
 		case err := <-inc.twin:
@@ -324,9 +313,9 @@ func (n *Node) KV() *kv.DB {
 func (n *Node) Ready() error {
 	s := n.standing.Load()
 	if s.incarnation == nil {
-		return s.whyNotServing()
+		return s.WhyNotServing()
 	}
-	return cmp.Or(s.incarnation.inquiry.awaited().explain(), s.incarnation.ready(), s.incarnation.working())
+	return cmp.Or(s.incarnation.inquiry.Awaited().Explain(), s.incarnation.ready(), s.incarnation.working())
 }
 
 // Drain hands the node's leases to other nodes, for as long as they keep leaving and ctx allows. Close should follow.

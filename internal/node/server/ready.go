@@ -49,10 +49,10 @@ func (inc *incarnation) describe(node *api.Node) {
 	node.Recovering = inc.survivor.Unfinished() != nil
 	node.Voucher = wire.NodeOf(inc.liveness.Voucher())
 	node.DiskSaturated = inc.faults.saturated.Load()
-	awaited := inc.inquiry.awaited()
+	awaited := inc.inquiry.Awaited()
 	node.AsidesInTheWay, node.AsidesToKeep = pathsIn(&inc.asides.inTheWay), pathsIn(&inc.asides.toKeep)
-	node.AwaitedAddresses = awaited.listed
-	for _, store := range awaited.members {
+	node.AwaitedAddresses = awaited.Listed
+	for _, store := range awaited.Members {
 		if !slices.Contains(node.AwaitedNodes, wire.NodeOf(store)) {
 			node.AwaitedNodes = append(node.AwaitedNodes, wire.NodeOf(store))
 		}

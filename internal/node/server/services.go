@@ -83,7 +83,7 @@ func (inc *incarnation) startServices(n *Node) {
 	inc.storage.engine.CollectInCompactions(replica.Horizons)
 	keeper := maintenance.New(maintenance.Config{
 		Members: inc.members, Store: inc.store, Router: inc.db.Router(), Engine: inc.storage.engine, Garbage: inc.storage.engine, Logger: inc.log,
-		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling, Cores: inc.cfg.Cores,
+		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling, ThreeVoters: inc.cfg.Limits.ThreeVoters, Cores: inc.cfg.Cores,
 		ReadHolds:  inc.readHolds,
 		ReadPolicy: readPolicy,
 	})
@@ -95,7 +95,7 @@ func (inc *incarnation) startServices(n *Node) {
 	census := &admin.Census{Self: inc.identity.Store, Held: inc.held, Submit: inc.store.Submit}
 	wire.RegisterCensusServer(inc.server, census)
 	inc.admin = admin.New(admin.Config{
-		Census: census, Placement: keeper.Cluster,
+		Census: census, Placement: keeper.Cluster, Voters: keeper,
 		DB: inc.db, Defaults: inc.cfg.Limits.settings(), Members: inc.members, Places: keeper.Places, Certs: inc.cfg.Certs,
 		Measure: inc.measure, Held: inc.held, Absent: inc.store.Absent, Unfinished: jobs.Unfinished,
 		Mismatches: inc.startChecks().Problems,

@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/client/control"
 	"github.com/tallowmere/waybill/internal/cluster/enrol"
 	"github.com/tallowmere/waybill/internal/network/rpc"
 	"github.com/tallowmere/waybill/internal/node/admin"
@@ -43,7 +46,9 @@ func (n *Node) newServer(options ...grpc.ServerOption) *rpc.Server {
 
 // initRequest passes a call to Init to the node's own loop, which must answer it.
 type initRequest struct {
-	ctx       context.Context
+	ctx context.Context
+	// caller is the same in each repeat, and empty from an earlier release.
+	caller    string
 	assumeNew bool
 	dryRun    bool
 	reply     chan initReply
@@ -57,7 +62,8 @@ type initReply struct {
 
 // Init implements api.Setup.
 func (s setup) Init(ctx context.Context, req *api.InitRequest) (*api.InitResponse, error) {
-	call := initRequest{ctx, req.AssumeNew, req.DryRun, make(chan initReply, 1)}
+	caller := strings.Join(metadata.ValueFromIncomingContext(ctx, control.InitHeader), ",")
+	call := initRequest{ctx, caller, req.AssumeNew, req.DryRun, make(chan initReply, 1)}
 	select {
 	case s.n.inits <- call:
 	case <-ctx.Done():
@@ -67,7 +73,7 @@ func (s setup) Init(ctx context.Context, req *api.InitRequest) (*api.InitRespons
 	if founded.err != nil {
 		return nil, founded.err
 	}
-	if req.DryRun {
+	if founded.incarnation == nil { // It was a dry run.
 		return &api.InitResponse{}, nil
 	}
 	if deadline, ok := ctx.Deadline(); ok {
@@ -93,7 +99,7 @@ func (s setup) Identify(_ context.Context, req *wire.IdentifyRequest) (*wire.Ide
 func (s setup) Join(ctx context.Context, req *wire.JoinRequest) (*wire.JoinResponse, error) {
 	inc := s.n.current()
 	if inc == nil {
-		return nil, s.n.standing.Load().whyNotServing()
+		return nil, s.n.standing.Load().WhyNotServing()
 	}
 	facts := inc.facts()
 	facts.Unlisted = s.n.checks().UnlistedFor(ctx, inc.identity, inc.members.Since(0), req.Address)

@@ -87,6 +87,38 @@ func TestInitThatIsNotAnsweredDoesNotSayThatNothingHappened(t *testing.T) {
 	require.ErrorIs(t, err, waybill.ErrUnavailable, "no node was reached")
 }
 
+func TestInitWhoseConnectionIsCutLearnsThatItFoundedTheCluster(t *testing.T) {
+	t.Parallel()
+	c := servertest.New(t, 2)
+	c.Launch(0)
+	proxy, err := socket.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer proxy.Close()
+	accepted := make(chan net.Conn, 100)
+	go func() {
+		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
+			accepted <- in
+			if out, err := socket.Dial(t.Context(), c.Endpoints()[0]); err == nil {
+				go func() { _, _ = io.Copy(in, out); in.Close() }()
+				go func() { _, _ = io.Copy(out, in); out.Close() }()
+			}
+		}
+	}()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := waybill.Init(within(t, time.Minute), []string{proxy.Addr().String()}, waybill.AssumeNew())
+		ended <- err
+	}()
+	c.AwaitReady(0) // It has founded the cluster, and waits for the second node.
+	for range len(accepted) {
+		(<-accepted).Close()
+	}
+	c.Launch(1)
+	require.NoError(t, <-ended)
+	_, err = waybill.Init(within(t, time.Minute), c.Endpoints()[:1])
+	require.ErrorIs(t, err, waybill.ErrRefused, "another caller")
+}
+
 // P9: a script that runs init at every boot meets a lost disk while the other nodes are still off.
 func TestInitOnALoneEmptyDiskFoundsNoSecondCluster(t *testing.T) {
 	c := start(t, 3)

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/eventlog"
 	"github.com/tallowmere/waybill/internal/node/admin"
-	"github.com/tallowmere/waybill/internal/placement/maintenance"
 )
 
 // The probes that count a process's elections, and the leases that it took without a handoff.
@@ -46,20 +45,12 @@ func (inc *incarnation) tellOfMembers(ctx context.Context) {
 			wasLive[node] = live
 		}
 		if len(gone) > 0 {
-			inc.tell(inc.speaksForAll(), fmt.Sprint("silent", gone), "nothing is heard from node %s", listOf(gone))
+			inc.tell(inc.speaksForAll(), fmt.Sprint("silent", gone), "nothing is heard from node %s", wire.ListOf(gone))
 		}
 		if len(back) > 0 {
-			inc.tell(inc.speaksForAll(), fmt.Sprint("back", back), "node %s is heard from again", listOf(back))
+			inc.tell(inc.speaksForAll(), fmt.Sprint("back", back), "node %s is heard from again", wire.ListOf(back))
 		}
 	})
-}
-
-func listOf(nodes []uint32) string {
-	text := fmt.Sprint(nodes[0])
-	for _, node := range nodes[1:] {
-		text += fmt.Sprint(", ", node)
-	}
-	return text
 }
 
 // tellOfRanges reports failovers, and the start and end of a need for repair. A handoff leaves a range short for a moment, so that takes two looks.
@@ -97,7 +88,7 @@ func (inc *incarnation) liveStores() (members int, live map[wire.StoreID]bool) {
 // so that it works when nothing can be read.
 func (inc *incarnation) repairBacklog() (ranges int, bytes uint64) {
 	members, live := inc.liveStores()
-	voters := maintenance.Voters(inc.members)
+	voters := inc.keeper.Voters()
 	for _, r := range inc.store.Ranges() {
 		if working, _ := admin.LiveVoters(r.Route.Range, live); r.Held && min(working, 1+len(r.Current)) < min(voters.Of(r.Route.Range), members) {
 			_, size := inc.keeper.Usage(r)

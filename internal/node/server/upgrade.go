@@ -73,9 +73,7 @@ func (n *Node) checkBeside(s enrol.Sighting, cluster uint64, known uint32) error
 	if known >= protocol.Oldest || s.GetCluster() != cluster {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, tableTimeout)
-	defer cancel()
-	if table, err := n.cfg.list().AskTable(ctx, cluster, s.Address); err == nil && table.Policy.GetClusterVersion() < protocol.Oldest {
+	if table, err := n.cfg.list().AskTable(n.ctx, cluster, s.Address); err == nil && table.Policy.GetClusterVersion() < protocol.Oldest {
 		return fmt.Errorf("the node at %s is running, and its cluster has not reached protocol version %d", s.Address, protocol.Oldest)
 	}
 	return nil

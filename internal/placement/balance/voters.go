@@ -20,16 +20,23 @@ type Voters struct{ five span.Set }
 // VotersOf returns what a policy asks for, given the zone of each node that is to stay. Four voters would survive no more than three.
 //
 // Writes to users' keys also need the ranges of own IDs and of indexes, and jobs need the tables. So those have five as soon as any keys do.
-// Among five zones, the tables and own IDs have five unasked. In fewer, a crash beside a lost zone would then need an operator.
-func VotersOf(p *wire.Policy, zones []string) Voters {
-	five := p.FiveVoterKeys()
-	switch named := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(zones))), func(zone string) bool { return zone == "" }); {
-	case len(zones) >= MostReplicas && len(five) > 0:
+// If unasked is set, the tables and own IDs have five anyway, unless two of those would share a zone: a crash beside a lost zone
+// would then need an operator.
+func VotersOf(p *wire.Policy, zones []string, unasked bool) Voters {
+	switch five := p.FiveVoterKeys(); {
+	case len(zones) < MostReplicas:
+	case len(five) > 0:
 		return Voters{append(five, span.Span{Start: keys.All.Start, End: keys.Users.Start})}
-	case len(named) >= MostReplicas && protocol.FiveVoters.In(p.GetClusterVersion()):
+	case unasked && fitApart(zones) && protocol.FiveVoters.In(p.GetClusterVersion()):
 		return Voters{span.Set{keys.Systems, keys.Txns}}
 	}
 	return Voters{}
+}
+
+// fitApart reports whether no two of five voters need share a zone.
+func fitApart(zones []string) bool {
+	named := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(zones))), func(zone string) bool { return zone == "" })
+	return len(named) == 0 || len(named) >= MostReplicas
 }
 
 // Of returns the number for a range. One key that is to have five is enough.

@@ -24,7 +24,7 @@ func (s *sim) giveFive(t *testing.T) {
 	}
 	p := &wire.Policy{}
 	p.SetFiveVoters(keys.UserSpan(nil, []byte("1")), true)
-	limit(t, func(l *Limits) { l.Voters = VotersOf(p, make([]string, len(s.nodes))) })
+	limit(t, func(l *Limits) { l.Voters = VotersOf(p, make([]string, len(s.nodes)), true) })
 }
 
 func (s *sim) requireFive(t *testing.T, mostInAZone int) {

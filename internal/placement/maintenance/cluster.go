@@ -25,15 +25,20 @@ func (k *Maintainer) Places() splitmerge.Places { return k.Cluster() }
 func (k *Maintainer) Cells() map[wire.StoreID]uint32 { return k.Cluster().Cells() }
 
 // Voters returns how many voters each range should have. A node that is silent counts until it is decommissioned.
-func Voters(members Members) balance.Voters {
-	policy := members.Policy()
+func (k *Maintainer) Voters() balance.Voters {
+	policy := k.Members.Policy()
 	var staying []string
-	for _, m := range members.Everyone() {
+	for _, m := range k.Members.Everyone() {
 		if policy.OrderFor(wire.NodeOf(m.Store)).GetKind() < wire.Order_DECOMMISSION {
 			staying = append(staying, m.Zone)
 		}
 	}
-	return balance.VotersOf(policy, staying)
+	return k.VotersOf(policy, staying)
+}
+
+// VotersOf is Voters for any policy, and nodes of any zones.
+func (k *Maintainer) VotersOf(policy *wire.Policy, zones []string) balance.Voters {
+	return balance.VotersOf(policy, zones, !k.ThreeVoters)
 }
 
 // Room returns a disk's [balance.Store.Room].
@@ -98,7 +103,7 @@ func (k *Maintainer) cluster() (_ *balance.Cluster, live int) {
 	if k.silence.since, k.silence.returning = silent, returning; live <= 1 {
 		k.silence.since, k.silence.returning = nil, nil
 	}
-	limits := balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize), Voters: Voters(k.Members), LeaseZones: settings.LeaseZones}
+	limits := balance.Limits{SplitLoad: float64(settings.SplitLoad), RangeSize: float64(settings.RangeSize), Voters: k.Voters(), LeaseZones: settings.LeaseZones}
 	if len(awaited) > 0 {
 		cells := balance.NewCluster(stores, limits).Cells()
 		for _, i := range awaited {

@@ -91,6 +91,8 @@ type Config struct {
 	Defaults policy.Values
 	// NoLevelling leaves only repairs and drains. It is for tests that place replicas or leases.
 	NoLevelling bool
+	// ThreeVoters gives five voters to no range unasked. It is for tests too.
+	ThreeVoters bool
 	// Cores defaults to those that the process may use.
 	Cores func() int
 	// ReadPolicy and ReadHolds read the cluster's own tables.

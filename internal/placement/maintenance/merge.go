@@ -98,7 +98,7 @@ func (k *Maintainer) steady(d *wire.Descriptor) bool {
 	steady := slices.DeleteFunc(everyone, func(m *wire.Member) bool {
 		return d.ReplicaOn(m.Store) == nil || !k.Members.Live(m.Store) || member.Draining(policy, m) || m.DiskFull || m.Slow
 	})
-	return len(steady) == len(d.Replicas) && len(steady) <= Voters(k.Members).Of(d)
+	return len(steady) == len(d.Replicas) && len(steady) <= k.Voters().Of(d)
 }
 
 func (k *Maintainer) gauge(ctx context.Context, r *wire.Route) (*wire.GaugeResponse, error) {

@@ -32,6 +32,9 @@ const (
 	spareBytes = 24 << 20
 )
 
+// Go's own rate of sampling the heap costs a busy node nearly 1% of its CPU. This one still shows whatever holds much of it.
+func init() { runtime.MemProfileRate = 4 << 20 }
+
 // paceCollector bounds the garbage between collections, until ctx ends.
 func paceCollector(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

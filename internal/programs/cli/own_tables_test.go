@@ -15,7 +15,7 @@ import (
 
 func TestTxnWithAReadTimestampNeedsOnlyItsRange(t *testing.T) {
 	t.Parallel()
-	c := servertest.Start(t, 5, func(cfg *server.Config) { cfg.Limits.NoLevelling = true })
+	c := servertest.Start(t, 5, func(cfg *server.Config) { cfg.Limits.NoLevelling, cfg.Limits.ThreeVoters = true, true })
 	router := c.KV(0).Router()
 	describe := func(key []byte) *wire.Route {
 		resp, err := router.Do(t.Context(), &wire.Request{Key: key, Describe: &wire.Describe{}})

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/tidwall/gjson"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/base/jsonfield"
@@ -53,8 +52,8 @@ func (v *rowView) members(value []byte) (members map[string]json.RawMessage) {
 	}
 	for _, name := range v.fields {
 		if _, has := members[name]; !has && strings.Contains(name, ".") {
-			if field, err := jsonfield.Find(gjson.ParseBytes(value), name); err == nil && field.Exists() {
-				members[name] = json.RawMessage(field.Raw)
+			if deep := []jsonfield.Search{{Path: name}}; jsonfield.Find(value, deep) && deep[0].Err == nil && deep[0].Found.Exists() {
+				members[name] = json.RawMessage(deep[0].Found.Raw)
 			}
 		}
 	}

@@ -76,6 +76,7 @@ func (f *startFlags) run(ctx context.Context, a *app) error {
 	cfg.Limits.MemTableBytes, cfg.Limits.LogCacheBytes = buffersWithin(cfg.Limits.HeapBytes)
 	tuning, stopTuning := context.WithCancel(ctx)
 	defer stopTuning()
+	cores.WatchIdle()
 	if os.Getenv("GOMAXPROCS") == "" {
 		if runtime.NumCPU() < leastThreads {
 			runtime.GOMAXPROCS(leastThreads)

@@ -110,6 +110,7 @@ To spread the run over several machines, give the same command on each, with --m
 	flags.BoolVar(&config.Quiet, "quiet", false, "send only traffic: no imports, purge, backups, faults or restores, and lease moves only if asked for")
 	flags.StringSliceVar(&config.Skip, "skip", nil, "leave out some `steps` of abort, purge, commit and restores")
 	flags.IntVar(&config.Backups, "backups", workload.DefaultBackups, "how many backups to spread over the duration")
+	flags.IntVar(&config.Purgers, "purgers", 1, "how many of the purge's transactions each client has under way")
 	flags.BoolVar(&config.LoadByImport, "load-by-import", false, "load the shipments by imports instead of transactions")
 	flags.StringVar(&config.Record, "record", "", "save this client's record in this `file`, and go on from it if it exists")
 	addTeamFlags(cmd, &client, &config.Team)

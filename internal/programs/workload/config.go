@@ -14,6 +14,7 @@ import (
 const (
 	minRanges  = 6
 	maxHandles = 1000
+	maxPurgers = 64
 	// DefaultBackups is a full one and an incremental for each sixth of the duration but the last.
 	DefaultBackups = 6
 )
@@ -51,6 +52,8 @@ type Config struct {
 	Skip  []string
 	// LeaseMoves is how many to ask for each second.
 	LeaseMoves float64
+	// Purgers is how many of the purge's transactions this client has under way. Zero means one.
+	Purgers int
 	// Probes is how many writes a second measure how long ranges are away.
 	Probes float64
 	// Reopen, if not zero, is the time into each rate's traffic at which all clients start again with new handles.
@@ -97,6 +100,8 @@ func (c Config) Validate() error {
 		return api.Errorf(api.Code_INVALID, "--handles must be between 1 and %d", maxHandles)
 	case c.Processes < 0 || c.Processes > max(c.Handles, 1):
 		return api.Errorf(api.Code_INVALID, "--processes must be between 1 and the number of handles")
+	case c.Purgers < 0 || c.Purgers > maxPurgers:
+		return api.Errorf(api.Code_INVALID, "--purgers must be between 1 and %d", maxPurgers)
 	case c.Backups < 0:
 		return api.Errorf(api.Code_INVALID, "--backups must be positive")
 	case len(c.Then) > 0 && !c.Quiet:

@@ -67,7 +67,7 @@ func (r *run) adopt(ctx context.Context, s saved) error {
 	r.identity, r.span = id, waybill.Prefix(id.Name+"/")
 	r.report = Report{Seed: id.Seed, Mix: id.Mix.Name, Prefix: id.Name + "/", Shipments: id.Shipments, Ranges: id.Ranges, Clients: id.Clients}
 	r.ledger = ledger.New(driver.New(r.db), ledger.Config{
-		Prefix: r.report.Prefix, Seed: id.Seed, Shipments: uint32(id.Shipments), Mix: id.Mix, Ranges: id.Ranges,
+		Prefix: r.report.Prefix, Seed: id.Seed, Shipments: uint32(id.Shipments), Mix: id.Mix, Ranges: id.Ranges, Purgers: r.Purgers,
 		Share: ledger.Share{Index: uint32(r.team.Index), Of: uint32(r.team.Size), Pool: r.poolMoves},
 	})
 	r.ledger.Resume(s.Ledger)

@@ -164,7 +164,7 @@ func (r *run) settle(ctx context.Context) (int, error) {
 
 // salvage saves the record of traffic that was broken off, so that its rows need not be loaded again.
 func (r *run) salvage(ctx context.Context, cause error) error {
-	r.team.Leave(cause)
+	r.team.Leave(cmp.Or(context.Cause(ctx), cause)) // Work that was cancelled does not know why.
 	if r.Record == "" {
 		return nil
 	}

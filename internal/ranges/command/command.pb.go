@@ -134,7 +134,7 @@ func (x Import_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Import_Phase.Descriptor instead.
 func (Import_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // State is the part of a range's replicated state that seldom changes.
@@ -162,6 +162,9 @@ type State struct {
 	Deeper []*Depth `protobuf:"bytes,10,rep,name=deeper,proto3" json:"deeper,omitempty"`
 	// Any write up to this time may be missing, because the range was recovered or its disks were put back.
 	LostUntil uint64 `protobuf:"fixed64,30,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// In key order, the keys whose own such time is earlier, because they were in another range then. Set only with
+	// protocol.RunningRecovery.
+	Spared []*Spared `protobuf:"bytes,76,rep,name=spared,proto3" json:"spared,omitempty"`
 	// Transactions up to this time may have their outcomes only in the cluster that the rows came from, by a restore or
 	// a takeover. No version is missing. Before protocol 5, this time was put in lost_until.
 	RestoredUntil uint64 `protobuf:"fixed64,32,opt,name=restored_until,json=restoredUntil,proto3" json:"restored_until,omitempty"`
@@ -296,6 +299,13 @@ func (x *State) GetLostUntil() uint64 {
 		return x.LostUntil
 	}
 	return 0
+}
+
+func (x *State) GetSpared() []*Spared {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 func (x *State) GetRestoredUntil() uint64 {
@@ -807,6 +817,58 @@ func (x *Depth) GetOldest() uint64 {
 	return 0
 }
 
+type Spared struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *wire.Span             `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	LostUntil     uint64                 `protobuf:"fixed64,2,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spared) Reset() {
+	*x = Spared{}
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spared) ProtoMessage() {}
+
+func (x *Spared) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spared.ProtoReflect.Descriptor instead.
+func (*Spared) Descriptor() ([]byte, []int) {
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Spared) GetSpan() *wire.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Spared) GetLostUntil() uint64 {
+	if x != nil {
+		return x.LostUntil
+	}
+	return 0
+}
+
 // Merge is a range's intent to take over its right neighbour.
 type Merge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -818,7 +880,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +892,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[6]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +905,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Merge) GetRight() *wire.Descriptor {
@@ -898,7 +960,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +972,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[7]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +985,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Import) GetId() uint64 {
@@ -1070,7 +1132,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1144,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[8]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1157,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetIndex() uint64 {
@@ -1205,7 +1267,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1279,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[9]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1292,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetSequence() uint64 {
@@ -1385,7 +1447,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1459,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[10]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1472,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Version) GetKey() []byte {
@@ -1447,7 +1509,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1521,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[11]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1534,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetKind() uint32 {
@@ -1520,7 +1582,7 @@ type Ingest struct {
 
 func (x *Ingest) Reset() {
 	*x = Ingest{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1594,7 @@ func (x *Ingest) String() string {
 func (*Ingest) ProtoMessage() {}
 
 func (x *Ingest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[12]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1607,7 @@ func (x *Ingest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ingest.ProtoReflect.Descriptor instead.
 func (*Ingest) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ingest) GetImport() uint64 {
@@ -1599,7 +1661,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1673,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[13]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1686,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Clear) GetImport() uint64 {
@@ -1672,7 +1734,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1746,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[14]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1759,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Locks) GetHeld() []*HeldLocks {
@@ -1723,7 +1785,7 @@ type HeldLocks struct {
 
 func (x *HeldLocks) Reset() {
 	*x = HeldLocks{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1797,7 @@ func (x *HeldLocks) String() string {
 func (*HeldLocks) ProtoMessage() {}
 
 func (x *HeldLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[15]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1810,7 @@ func (x *HeldLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLocks.ProtoReflect.Descriptor instead.
 func (*HeldLocks) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeldLocks) GetOwner() uint64 {
@@ -1799,7 +1861,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1873,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[16]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1886,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Acquire) GetHolder() uint32 {
@@ -1866,7 +1928,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1940,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[17]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1953,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetTimestamp() uint64 {
@@ -1975,7 +2037,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_ranges_command_command_proto_msgTypes[18]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2049,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ranges_command_command_proto_msgTypes[18]
+	mi := &file_internal_ranges_command_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2062,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_ranges_command_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Part) GetKey() []byte {
@@ -2084,7 +2146,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xa9\a\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xda\a\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -2099,7 +2161,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x06deeper\x18\n" +
 	" \x03(\v2\x16.waybill.command.DepthR\x06deeper\x12\x1d\n" +
 	"\n" +
-	"lost_until\x18\x1e \x01(\x06R\tlostUntil\x12%\n" +
+	"lost_until\x18\x1e \x01(\x06R\tlostUntil\x12/\n" +
+	"\x06spared\x18L \x03(\v2\x17.waybill.command.SparedR\x06spared\x12%\n" +
 	"\x0erestored_until\x18  \x01(\x06R\rrestoredUntil\x12\x1d\n" +
 	"\n" +
 	"loss_found\x18) \x01(\x06R\tlossFound\x121\n" +
@@ -2155,7 +2218,11 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x12.waybill.wire.SpanR\x05spans\"G\n" +
 	"\x05Depth\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x16\n" +
-	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"Q\n" +
+	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\"O\n" +
+	"\x06Spared\x12&\n" +
+	"\x04span\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\x04span\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18\x02 \x01(\x06R\tlostUntil\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
 	"\aaborted\x18\x02 \x01(\bR\aaborted\"\x81\x05\n" +
@@ -2290,7 +2357,7 @@ func file_internal_ranges_command_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ranges_command_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_ranges_command_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_ranges_command_command_proto_goTypes = []any{
 	(Standby_Phase)(0),              // 0: waybill.command.Standby.Phase
 	(Import_Phase)(0),               // 1: waybill.command.Import.Phase
@@ -2300,80 +2367,83 @@ var file_internal_ranges_command_command_proto_goTypes = []any{
 	(*Standby)(nil),                 // 5: waybill.command.Standby
 	(*Witnessed)(nil),               // 6: waybill.command.Witnessed
 	(*Depth)(nil),                   // 7: waybill.command.Depth
-	(*Merge)(nil),                   // 8: waybill.command.Merge
-	(*Import)(nil),                  // 9: waybill.command.Import
-	(*Progress)(nil),                // 10: waybill.command.Progress
-	(*Command)(nil),                 // 11: waybill.command.Command
-	(*Version)(nil),                 // 12: waybill.command.Version
-	(*Record)(nil),                  // 13: waybill.command.Record
-	(*Ingest)(nil),                  // 14: waybill.command.Ingest
-	(*Clear)(nil),                   // 15: waybill.command.Clear
-	(*Locks)(nil),                   // 16: waybill.command.Locks
-	(*HeldLocks)(nil),               // 17: waybill.command.HeldLocks
-	(*Acquire)(nil),                 // 18: waybill.command.Acquire
-	(*Outcome)(nil),                 // 19: waybill.command.Outcome
-	(*Part)(nil),                    // 20: waybill.command.Part
-	(*wire.Descriptor)(nil),         // 21: waybill.wire.Descriptor
-	(*wire.Forfeit)(nil),            // 22: waybill.wire.Forfeit
-	(*wire.Blank)(nil),              // 23: waybill.wire.Blank
-	(*wire.Index)(nil),              // 24: waybill.wire.Index
-	(*wire.Span)(nil),               // 25: waybill.wire.Span
-	(wire.ImportStep_OnExisting)(0), // 26: waybill.wire.ImportStep.OnExisting
-	(*api.Error)(nil),               // 27: waybill.v1.Error
-	(*wire.Row)(nil),                // 28: waybill.wire.Row
-	(*wire.TxnID)(nil),              // 29: waybill.wire.TxnID
-	(*wire.Attempt)(nil),            // 30: waybill.wire.Attempt
+	(*Spared)(nil),                  // 8: waybill.command.Spared
+	(*Merge)(nil),                   // 9: waybill.command.Merge
+	(*Import)(nil),                  // 10: waybill.command.Import
+	(*Progress)(nil),                // 11: waybill.command.Progress
+	(*Command)(nil),                 // 12: waybill.command.Command
+	(*Version)(nil),                 // 13: waybill.command.Version
+	(*Record)(nil),                  // 14: waybill.command.Record
+	(*Ingest)(nil),                  // 15: waybill.command.Ingest
+	(*Clear)(nil),                   // 16: waybill.command.Clear
+	(*Locks)(nil),                   // 17: waybill.command.Locks
+	(*HeldLocks)(nil),               // 18: waybill.command.HeldLocks
+	(*Acquire)(nil),                 // 19: waybill.command.Acquire
+	(*Outcome)(nil),                 // 20: waybill.command.Outcome
+	(*Part)(nil),                    // 21: waybill.command.Part
+	(*wire.Descriptor)(nil),         // 22: waybill.wire.Descriptor
+	(*wire.Forfeit)(nil),            // 23: waybill.wire.Forfeit
+	(*wire.Blank)(nil),              // 24: waybill.wire.Blank
+	(*wire.Index)(nil),              // 25: waybill.wire.Index
+	(*wire.Span)(nil),               // 26: waybill.wire.Span
+	(wire.ImportStep_OnExisting)(0), // 27: waybill.wire.ImportStep.OnExisting
+	(*api.Error)(nil),               // 28: waybill.v1.Error
+	(*wire.Row)(nil),                // 29: waybill.wire.Row
+	(*wire.TxnID)(nil),              // 30: waybill.wire.TxnID
+	(*wire.Attempt)(nil),            // 31: waybill.wire.Attempt
 }
 var file_internal_ranges_command_command_proto_depIdxs = []int32{
-	21, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
-	9,  // 1: waybill.command.State.imports:type_name -> waybill.command.Import
-	8,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
+	22, // 0: waybill.command.State.range:type_name -> waybill.wire.Descriptor
+	10, // 1: waybill.command.State.imports:type_name -> waybill.command.Import
+	9,  // 2: waybill.command.State.merge:type_name -> waybill.command.Merge
 	7,  // 3: waybill.command.State.deeper:type_name -> waybill.command.Depth
-	22, // 4: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
-	6,  // 5: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
-	5,  // 6: waybill.command.State.standby:type_name -> waybill.command.Standby
-	5,  // 7: waybill.command.State.earlier_standbys:type_name -> waybill.command.Standby
-	4,  // 8: waybill.command.State.shared:type_name -> waybill.command.Shared
-	23, // 9: waybill.command.State.blanks:type_name -> waybill.wire.Blank
-	3,  // 10: waybill.command.State.indexes:type_name -> waybill.command.IndexState
-	24, // 11: waybill.command.IndexState.index:type_name -> waybill.wire.Index
-	25, // 12: waybill.command.Shared.span:type_name -> waybill.wire.Span
-	0,  // 13: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
-	25, // 14: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
-	25, // 15: waybill.command.Standby.widened:type_name -> waybill.wire.Span
-	25, // 16: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
-	25, // 17: waybill.command.Depth.span:type_name -> waybill.wire.Span
-	21, // 18: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
-	1,  // 19: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
-	25, // 20: waybill.command.Import.spans:type_name -> waybill.wire.Span
-	25, // 21: waybill.command.Import.stamped:type_name -> waybill.wire.Span
-	26, // 22: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	12, // 23: waybill.command.Command.writes:type_name -> waybill.command.Version
-	13, // 24: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 25: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 26: waybill.command.Command.right:type_name -> waybill.command.State
-	14, // 27: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	15, // 28: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	18, // 29: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	16, // 30: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	25, // 31: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	25, // 32: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	25, // 33: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	17, // 34: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	25, // 35: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	27, // 36: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	28, // 37: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	29, // 38: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	30, // 39: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	25, // 40: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	12, // 41: waybill.command.Part.writes:type_name -> waybill.command.Version
-	28, // 42: waybill.command.Part.results:type_name -> waybill.wire.Row
-	12, // 43: waybill.command.Part.adds:type_name -> waybill.command.Version
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	8,  // 4: waybill.command.State.spared:type_name -> waybill.command.Spared
+	23, // 5: waybill.command.State.forfeits:type_name -> waybill.wire.Forfeit
+	6,  // 6: waybill.command.State.witnessed:type_name -> waybill.command.Witnessed
+	5,  // 7: waybill.command.State.standby:type_name -> waybill.command.Standby
+	5,  // 8: waybill.command.State.earlier_standbys:type_name -> waybill.command.Standby
+	4,  // 9: waybill.command.State.shared:type_name -> waybill.command.Shared
+	24, // 10: waybill.command.State.blanks:type_name -> waybill.wire.Blank
+	3,  // 11: waybill.command.State.indexes:type_name -> waybill.command.IndexState
+	25, // 12: waybill.command.IndexState.index:type_name -> waybill.wire.Index
+	26, // 13: waybill.command.Shared.span:type_name -> waybill.wire.Span
+	0,  // 14: waybill.command.Standby.phase:type_name -> waybill.command.Standby.Phase
+	26, // 15: waybill.command.Standby.mirrored:type_name -> waybill.wire.Span
+	26, // 16: waybill.command.Standby.widened:type_name -> waybill.wire.Span
+	26, // 17: waybill.command.Witnessed.spans:type_name -> waybill.wire.Span
+	26, // 18: waybill.command.Depth.span:type_name -> waybill.wire.Span
+	26, // 19: waybill.command.Spared.span:type_name -> waybill.wire.Span
+	22, // 20: waybill.command.Merge.right:type_name -> waybill.wire.Descriptor
+	1,  // 21: waybill.command.Import.phase:type_name -> waybill.command.Import.Phase
+	26, // 22: waybill.command.Import.spans:type_name -> waybill.wire.Span
+	26, // 23: waybill.command.Import.stamped:type_name -> waybill.wire.Span
+	27, // 24: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	13, // 25: waybill.command.Command.writes:type_name -> waybill.command.Version
+	14, // 26: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 27: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 28: waybill.command.Command.right:type_name -> waybill.command.State
+	15, // 29: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	16, // 30: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	19, // 31: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	17, // 32: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	26, // 33: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	26, // 34: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	26, // 35: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	18, // 36: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	26, // 37: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	28, // 38: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	29, // 39: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	30, // 40: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	31, // 41: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	26, // 42: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	13, // 43: waybill.command.Part.writes:type_name -> waybill.command.Version
+	29, // 44: waybill.command.Part.results:type_name -> waybill.wire.Row
+	13, // 45: waybill.command.Part.adds:type_name -> waybill.command.Version
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }
@@ -2387,7 +2457,7 @@ func file_internal_ranges_command_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ranges_command_command_proto_rawDesc), len(file_internal_ranges_command_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -132,7 +132,11 @@ func (eras *Eras) add(cause Cause, from, until hlc.Timestamp, of ...span.Span) {
 
 // Eras returns the range's record. It is stored in several fields of the state, which releases have added one by one.
 func (s *State) Eras() (eras Eras) {
-	eras.add(BeforeLoss, 0, s.Recovered(), keys.All)
+	if s.Recovered() != 0 {
+		for part := range s.losses {
+			eras.add(BeforeLoss, 0, s.RecoveredIn(part), part)
+		}
+	}
 	for _, f := range s.Forfeits {
 		if f.Undone {
 			eras.add(Reverted, f.After+1, f.Until, keys.Users)

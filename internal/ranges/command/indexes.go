@@ -36,7 +36,10 @@ func (s *State) WithoutIndex(id uint64) *State {
 
 // WentBack notes that the range's disks were put back. A recovery needs no such note, since it ends every index before any node serves.
 func (s *State) WentBack(until hlc.Timestamp) {
-	s.LostUntil = until
+	s.LostUntil = max(s.LostUntil, until)
+	for _, spared := range s.Spared {
+		spared.LostUntil = max(spared.LostUntil, until)
+	}
 	for _, x := range s.Indexes {
 		x.WentBack = x.WentBack || x.Marked != 0 && x.Index.Created <= until
 	}

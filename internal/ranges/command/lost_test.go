@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 func TestRangeIsRecoveredWhileAnyOfItsKeysHasHistoryFromBefore(t *testing.T) {
@@ -26,4 +27,34 @@ func TestRestoreLeavesOutcomesUnknownButIsNoLoss(t *testing.T) {
 	require.EqualValues(t, 50, merged.OutcomesFrom())
 	require.Zero(t, merged.Recovered())
 	require.Equal(t, Own, merged.Eras().Refusing(WriteOn, 40, merged.Range.Span()).Cause)
+}
+
+func TestLossStaysWithItsKeysThroughMergesAndSplits(t *testing.T) {
+	key := func(name string) []byte { return keys.User([]byte(name)) }
+	state := func(start, end string, lost uint64) *State {
+		return &State{Range: &wire.Descriptor{Start: key(start), End: key(end)}, Oldest: 10, LostUntil: lost}
+	}
+	refusedUntil := func(s *State, names ...string) (times []uint64) {
+		for _, name := range names {
+			times = append(times, s.Eras().Refusing(FollowFrom, 20, span.Key(key(name))).Until)
+		}
+		return times
+	}
+	merged := state("a", "b", 0).Absorb(state("b", "c", 0).Absorb(state("c", "d", 50))).Absorb(state("d", "e", 30))
+	require.Equal(t, []uint64{0, 0, 50, 30}, refusedUntil(merged, "a", "b", "c", "d"))
+	require.Len(t, merged.Spared, 2, "neighbours that lost alike are joined")
+	require.EqualValues(t, 50, merged.RecoveredIn(span.Span{Start: key("b"), End: key("c1")}))
+
+	left, right := merged.Split(key("b1"), 2, false)
+	require.Equal(t, []uint64{0, 0}, refusedUntil(left, "a", "b"))
+	require.Equal(t, []uint64{0, 50, 30}, refusedUntil(right, "b1", "c", "d"))
+	require.Equal(t, []uint64{0, 0, 50, 30}, refusedUntil(left.Absorb(right), "a", "b", "c", "d"))
+
+	require.False(t, merged.HasNotedLoss(40), "a frozen range leaves it to its neighbour to note that their disks went back")
+	merged.WentBack(40)
+	require.True(t, merged.HasNotedLoss(40))
+	require.Equal(t, []uint64{40, 40, 50, 40}, refusedUntil(merged, "a", "b", "c", "d"))
+
+	merged.Oldest = 60
+	require.Empty(t, merged.Absorb(&State{Range: state("e", "f", 0).Range, Oldest: 60}).Spared, "the loss has left the history")
 }

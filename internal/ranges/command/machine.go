@@ -103,7 +103,8 @@ func (c *Command) bulkSpan() *wire.Span {
 	return cmp.Or(c.GetClear().GetSpan(), c.GetCollect())
 }
 
-// Proposal is a command on its way to the log. One that only writes rows and records may come as its encoding alone.
+// Proposal is a command on its way to the log. Unless it changes the replicas it may come with its encoding, and if it only
+// writes rows and records, as that alone.
 type Proposal struct {
 	Command *Command
 	Encoded []byte

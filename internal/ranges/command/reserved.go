@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -13,4 +15,11 @@ func (s *State) RestoredOver(keys span.Span, ts hlc.Timestamp) *Import {
 		}
 	}
 	return nil
+}
+
+// RestoresAbove reports whether a restore has been promised or committed at a later time than ts.
+func (s *State) RestoresAbove(ts hlc.Timestamp) bool {
+	return slices.ContainsFunc(s.Imports, func(imp *Import) bool {
+		return imp.Reserves() && (imp.Promised() || imp.Phase == Import_COMMITTED) && ts < imp.Timestamp
+	})
 }

@@ -16,6 +16,8 @@ func (s *State) Split(key []byte, id uint64, pinned bool) (left, right *State) {
 	left.clipIndexes()
 	right.clipIndexes()
 	left.Deeper, right.Deeper = s.depthsBelow(s.Oldest, left.Range.Span()), s.depthsBelow(s.Oldest, right.Range.Span())
+	left.noteSpared(s)
+	right.noteSpared(s)
 	return left, right
 }
 
@@ -27,6 +29,7 @@ func (s *State) Absorb(right *State) *State {
 	next.Oldest, next.Horizon = max(s.Oldest, right.Oldest), max(s.Horizon, right.Horizon)
 	next.Deeper = append(s.depthsBelow(next.Oldest, s.Range.Span()), right.depthsBelow(next.Oldest, right.Range.Span())...)
 	next.absorbEras(right)
+	next.noteSpared(s, right)
 	next.absorbIndexes(right)
 	next.Forfeits = JoinForfeits(next.Forfeits, right.Forfeits)
 	next.Blanks = JoinBlanks(next.Blanks, right.Blanks)

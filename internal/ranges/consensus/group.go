@@ -266,7 +266,7 @@ func (g *Group) Propose(commands ...*command.Command) bool {
 func (g *Group) ProposeAll(proposals []command.Proposal, announce bool) bool {
 	entries := make([]raftlog.Entry, 0, 4)
 	for _, p := range proposals {
-		if p.Command == nil {
+		if p.Encoded != nil {
 			entries = append(entries, raftlog.Entry{Data: p.Encoded})
 		} else {
 			entries = append(entries, encode(p.Command, g.machine.State.Range))

@@ -58,7 +58,7 @@ func NewHedge(env *Env, m command.Machine, records *txn.Records, req *wire.Reque
 	r, sees := hedge.reading, seesUpTo(named, 0)
 	switch {
 	case !addresses(req, h.bounds) || h.frozen || h.standby != nil:
-	case env.LostUntil != nil && env.LostUntil(m.State.Range) > m.State.LostUntil:
+	case env.LostUntil != nil && !m.State.HasNotedLoss(env.LostUntil(m.State.Range)):
 	case named > floor || named != 0 && named < m.State.Oldest:
 	case h.checkTimes(&Call{Request: req}) != nil:
 	case m.State.Awaits(r.span.Start, r.span.End, sees):

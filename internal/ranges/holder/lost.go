@@ -13,7 +13,7 @@ func (h *core) recordLoss() (unrecorded bool) {
 		return false
 	}
 	until := h.env.LostUntil(h.state.Range)
-	if until <= h.state.LostUntil {
+	if h.state.HasNotedLoss(until) {
 		return false
 	}
 	// A frozen range's state is on its way to its neighbour, which has the same stores.

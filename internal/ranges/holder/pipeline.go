@@ -28,6 +28,7 @@ const keepTime = 100 * time.Millisecond
 type proposal struct {
 	next *proposal
 	// A transaction's command is encoded at once, while it is in the processor's cache, and only that is kept.
+	// One with a table may bring memory that ends with that, and is then encoded around it.
 	command *command.Command
 	encoded []byte
 	size    int
@@ -89,8 +90,15 @@ func (l *pipeline) add(p *proposal, cmd *command.Command, bounds span.Span, mono
 		}
 		l.obsolete = nil
 	}
-	if p.size = cmd.SizeVT(); p.command == nil {
+	switch p.size = cmd.SizeVT(); {
+	case p.command == nil:
 		p.encoded = make([]byte, p.size)
+	case len(p.encoded) >= p.size:
+		p.encoded = p.encoded[len(p.encoded)-p.size:]
+	default:
+		p.encoded = nil
+	}
+	if p.encoded != nil {
 		_, _ = cmd.MarshalToSizedBufferVT(p.encoded) // The generated encoders have no way to fail.
 	}
 	if l.last == nil {

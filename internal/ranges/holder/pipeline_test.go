@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -117,5 +118,25 @@ func TestAbandonedCommitsAreInDoubtOnlyIfTheyMayApply(t *testing.T) {
 		}
 		require.Equal(t, want, doubts)
 		require.Empty(t, l.taken())
+	}
+}
+
+func TestACommandIsEncodedAroundItsTableIfThereIsRoom(t *testing.T) {
+	fields := new(command.Command).ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		require.LessOrEqual(t, fields.Get(i).Number(), fields.ByName("table").Number(), "this field would be written over the table")
+	}
+	table := bytes.Repeat([]byte("table"), 200)
+	for head, fits := range map[int]bool{2: false, 100: true} {
+		l, room := scriptedLog{t: t}, append(make([]byte, head), table...)
+		l.propose(&proposal{command: &command.Command{Ingest: &command.Ingest{Import: 7}, Table: room[head:]}, encoded: room})
+		taken := l.take(nil)[0]
+		require.Equal(t, table, taken.Command.Table)
+		if !fits {
+			require.Nil(t, taken.Encoded)
+			continue
+		}
+		require.Equal(t, command.Encode(taken.Command), taken.Encoded)
+		require.Same(t, &room[len(room)-1], &taken.Encoded[len(taken.Encoded)-1])
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/command"
 )
 
@@ -47,6 +48,7 @@ func (h *reshaper) serve(c *Call, _ hlc.Timestamp) verdict {
 func (h *reshaper) report(*Call, hlc.Timestamp) verdict {
 	v := h.describe()
 	v.response.Routes[0].Current = append([]wire.StoreID{h.env.Store}, h.shaper.followers.Current...)
+	v.response.Routes[0].AwaitsIndex = h.outdated().GetName()
 	return v
 }
 
@@ -111,6 +113,9 @@ func (h *reshaper) readyFor(c *Call, cmd *command.Command) verdict {
 	if cmd.Absorb != 0 {
 		if v := h.adopt(cmd.Timestamp); v.stops() {
 			return v
+		}
+		if h.env.Has != nil && !h.env.Has(protocol.RunningRecovery) { // An earlier release would keep them through a later loss.
+			cmd.State.Spared = nil
 		}
 	}
 	return h.log.awaitExclusive()

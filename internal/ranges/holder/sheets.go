@@ -18,11 +18,14 @@ func (h *importer) ingestSheets(c *Call, r reading, ready func(*Call, hlc.Timest
 	if err := h.env.takeRoom(r.state.Range, len(step.Block), true); err != nil {
 		return c.fail(err)
 	}
-	table, err := h.env.Engine.TableOfSheets(step.Block, r.span, r.at, step.Import)
+	// The command's other fields are its span and some numbers.
+	const numbersBytes = 256
+	head := make([]byte, len(r.span.Start)+len(r.span.End)+numbersBytes)
+	room, err := h.env.Engine.TableOfSheets(head, step.Block, r.span, r.at, step.Import)
 	if err != nil {
 		return c.fail(err)
 	}
-	cmd := &command.Command{Timestamp: r.at, Ingest: &command.Ingest{Import: step.Import, Span: wire.NewSpan(r.span)}, Table: table}
+	cmd := &command.Command{Timestamp: r.at, Ingest: &command.Ingest{Import: step.Import, Span: wire.NewSpan(r.span)}, Table: room[len(head):]}
 	return h.locked(c, func(c *Call, now hlc.Timestamp) verdict {
 		if v := ready(c, now); v.stops() {
 			return v
@@ -33,6 +36,6 @@ func (h *importer) ingestSheets(c *Call, r reading, ready func(*Call, hlc.Timest
 		if v := h.log.room(); v.stops() {
 			return v
 		}
-		return h.propose(&proposal{command: cmd, call: c, response: &wire.Response{}})
+		return h.propose(&proposal{command: cmd, encoded: room, call: c, response: &wire.Response{}})
 	})
 }

@@ -96,6 +96,10 @@ func (h *core) pick(c *Call, now, ts, until hlc.Timestamp) (reading, verdict) {
 	if c.merged != h.merged {
 		c.merged, c.arrival, c.timestamp = h.merged, 0, 0
 	}
+	// As of that time the restore's keys are empty, which no read of the present may be told (I10).
+	if c.timestamp != 0 && h.state.RestoresAbove(c.timestamp) {
+		c.timestamp = 0
+	}
 	r := h.begin(c.Request, cmp.Or(ts, c.timestamp))
 	if r.at != 0 {
 		if v := h.reach(c.Request, r.at, now); v.stops() {

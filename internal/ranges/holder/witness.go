@@ -24,7 +24,7 @@ func (h *reader) witness(c *Call, now hlc.Timestamp) verdict {
 		return v
 	}
 	response := &wire.Response{Resume: resume(req, r.span, nil), Diverged: link.Parent != 0 && !h.state.HasWitnessed(link.Parent, r.span)}
-	response.Recovered, response.SharedUntil = h.state.Recovered(), h.sharedUntil(r.span)
+	response.Recovered, response.SharedUntil = h.state.RecoveredIn(r.span), h.sharedUntil(r.span)
 	if h.env.Reached != nil {
 		response.Reached = h.env.Reached(h.state.Range)
 	}

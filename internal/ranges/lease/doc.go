@@ -50,6 +50,9 @@
 // raises the floor, and snapshots carry it too. A handoff shows both at work, and the ceiling. A merge first freezes
 // the right range, which binds its later holders too.
 //
+// Late votes (L2). An heir that lacks the holder's vote polls the others after a second, or after 100 ms if a request
+// waits and they are quick. Its poll names the lease that the order has ended, so they no longer back that.
+//
 // Backlogs. A new holder must apply all entries before its lease record (L1). So if the log has had a bulk entry or 4
 // MiB since a follower last said what it has applied, the holder asks again before it hands off, and serves meanwhile.
 // After 500 ms it refuses the move, if another replica could take the lease. So it does while that store is seconds
@@ -120,6 +123,7 @@
 // from it, and the voter stores the learner's promotion as committed. So a copy is either found out, or knows that it
 // is not alone.
 //
-// Half-dead holders (L10). One that can send but not receive says so, and then counts as silent. One whose followers
-// have had an entry for 150 ms that its own disk lacks steps down, if their disks are quick.
+// Half-dead holders (L10). One that can send but not receive says so, and then counts as silent. So does one with a
+// loop that has made no step for 250 ms, if all its peers keep up. One whose followers have had an entry for 150 ms
+// that its own disk lacks steps down, if their disks are quick.
 package lease

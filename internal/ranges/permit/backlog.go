@@ -71,3 +71,6 @@ func (p *Pair) noteBacklog(length time.Duration) {
 		p.backlog.Store(&backlog{length, now + max(length, backlogLasts)})
 	}
 }
+
+// Stuck reports whether this store asks its peers to treat it as silent, as a deaf one does.
+func (b *Book) Stuck() bool { return b.cfg.Stuck != nil && b.On() && b.cfg.Stuck() }

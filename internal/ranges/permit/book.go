@@ -35,6 +35,8 @@ type Config struct {
 	Arrived func()
 	// Backlog, if set, returns how long the oldest event has waited for the store's loops.
 	Backlog func() time.Duration
+	// Stuck, if set, reports whether the store's leases should be taken from it though it speaks. Of the book, it may use only Backlog.
+	Stuck func() bool
 }
 
 // Book is one store's permits, in both directions.
@@ -145,8 +147,8 @@ func (b *Book) Rider(to wire.StoreID) *wire.PermitNote {
 
 // sign adds to a note how this store is doing. It needs p.mu.
 func (p *Pair) sign(note *wire.PermitNote, now time.Duration) *wire.PermitNote {
-	note.Deaf = p.watch.silent && now >= time.Duration(p.came.Load())+deafTime
 	note.Backlog = int64(p.book.ownBacklog())
+	note.Deaf = p.watch.silent && now >= time.Duration(p.came.Load())+deafTime || note.Backlog != 0 && p.book.Stuck()
 	return note
 }
 

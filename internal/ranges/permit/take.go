@@ -107,10 +107,13 @@ func (p *Pair) askNow() {
 func (p *Pair) request(now time.Duration, prompt bool) *wire.PermitRequest {
 	t := &p.taking
 	length := max(p.length(), shortest+min(now-t.asked, mostAdded))
-	if epoch := p.support.Grant().Epoch; epoch != t.epoch {
-		t.epoch, t.heeded = epoch, 0
+	grant := p.support.Grant()
+	if grant.Epoch != t.epoch {
+		t.epoch, t.heeded = grant.Epoch, 0
 	}
-	ceiling := hlc.Add(max(p.book.cfg.Clock.Now(), p.book.needed.Load()), length)
+	// No lease serves above the support's ceiling, which other clocks have agreed to. This one may have jumped,
+	// and later holders wait out what is asked for here (L14).
+	ceiling := min(hlc.Add(max(p.book.cfg.Clock.Now(), p.book.needed.Load()), length), grant.Ceiling)
 	t.asked, t.ceiling = now, max(t.ceiling, ceiling)
 	return &wire.PermitRequest{Epoch: t.epoch, Sent: int64(now), Length: int64(length), Ceiling: ceiling, Heeded: t.heeded, Prompt: prompt}
 }

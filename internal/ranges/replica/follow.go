@@ -45,8 +45,10 @@ type election struct {
 	resigned time.Duration
 	// leaving says that it ended in a handoff, and that requests cannot yet be sent on.
 	leaving bool
-	// orderedTerm is the last term that a holder ordered this replica to lead.
+	// orderedTerm is the last term that a holder ordered this replica to lead, orderedBy is its store, and ordered is when.
 	orderedTerm uint64
+	orderedBy   wire.StoreID
+	ordered     time.Duration
 	// successor has been given this replica's vote unasked, while it supported this store under successorEpoch.
 	successor      wire.StoreID
 	successorEpoch uint64
@@ -101,7 +103,7 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 		return r.follows(m.Term)
 	case consensus.HandoffOrder:
 		r.unpublished = r.unpublished && r.env.Mono() < r.opened+publishTime
-		r.election.orderedTerm = max(r.election.orderedTerm, m.Term+1)
+		r.election.takeOrder(sender, r.env.Mono())
 		if m.Term >= r.hint.Term {
 			r.ousting.lookAfter(sender.Holder, r.env.Mono()) // Its vote is still to come.
 		}
@@ -123,6 +125,9 @@ func (r *Replica) admits(sender lease.ID, m *wire.RangeMessage) bool {
 	// A store that asks for votes leads no earlier term. It may have restarted, and forgotten to say so (L10).
 	if consensus.AsksForVote(m) {
 		r.backing.Released(lease.ID{Holder: sender.Holder, Term: m.Term - 1})
+	}
+	if consensus.IsPoll(m) {
+		r.heedOrder(m)
 	}
 	if consensus.IsPoll(m) && m.PriorHolder != 0 && !r.joinsOusting(sender.Holder, m) {
 		return false

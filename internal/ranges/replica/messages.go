@@ -111,6 +111,7 @@ func (r *Replica) send(m *wire.RangeMessage) {
 	}
 	if consensus.IsPoll(m) {
 		r.ousting.mark(m)
+		r.election.tellOfOrder(m)
 	}
 	m.Awaited = r.lead != nil && r.lead.stall.awaits(m)
 	r.mail = r.address(r.mail, m)

@@ -205,6 +205,7 @@ func (r *Replica) checkCandidate(now time.Duration) (due time.Duration) {
 		if o.check = now + pollTime; !handoff || r.Urgent() {
 			r.suspect(o.candidate, lease.LastResort)
 		}
+		r.giveLateVoteUp(now)
 	}
 	return o.check
 }

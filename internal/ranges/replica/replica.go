@@ -280,7 +280,7 @@ func (r *Replica) Serve(c *holder.Call) holder.Wait {
 		if wait = v.holder.Serve(c); !wait.Pending() && !wait.Parked {
 			r.traffic.note(c)
 		}
-		if wait.ForPermit && r.cutOff(v.route.Range) {
+		if wait.ForPermit && (r.cutOff(v.route.Range) || r.env.Permits.Stuck()) {
 			return sendAway(c, v.route.Range)
 		}
 		if !wait.Unserved {

@@ -42,8 +42,9 @@ const (
 // A parcel is a list of items. Each is a number, as a varint, and then the length and bytes of a Request or a Response.
 type courier struct {
 	mu sync.Mutex
-	// mail is the parcels that leave with the next beat.
-	mail []replica.Envelope
+	// mail is the parcels that leave with the next beat, and urgent those that sender is about to send.
+	mail, urgent []replica.Envelope
+	sender       *reactor.Task
 	// lastID starts at random, so that an answer to an earlier incarnation is not taken for another's.
 	lastID uint64
 	asked  map[uint64]question
@@ -105,28 +106,51 @@ func appendItem(parcel []byte, id uint64, m item) []byte {
 	return parcel
 }
 
-// pack sends an item with the next beat or, if it is urgent, at once.
+// pack sends an item with the next beat or, if it is urgent, as soon as the tasks that are waiting have run. A hot key's commits
+// come in bursts, and a packet for each would take a good part of the one thread that serves them.
 func (s *Store) pack(to wire.StoreID, id uint64, m item, urgent bool) {
-	if urgent {
-		s.cfg.Network.Send(to, &wire.RangeMessage{Kind: wire.RangeMessage_PARCEL, Urgent: true, Context: appendItem(nil, id, m)})
-		return
-	}
 	c := &s.courier
 	c.mu.Lock()
-	i := len(c.mail) - 1
-	for i >= 0 && c.mail[i].To != to {
+	if !urgent {
+		first := len(c.mail) == 0
+		c.mail = enclose(c.mail, to, id, m, false)
+		c.mu.Unlock()
+		if first {
+			s.beat.parcelsWait()
+		}
+		return
+	}
+	if c.sender == nil {
+		c.sender = s.cfg.Reactor.NewTask(reactor.Replication, s.sendUrgent)
+	}
+	c.urgent = enclose(c.urgent, to, id, m, true)
+	c.mu.Unlock()
+	c.sender.Wake()
+}
+
+// enclose adds an item to the last parcel for its store, or to a new one.
+func enclose(mail []replica.Envelope, to wire.StoreID, id uint64, m item, urgent bool) []replica.Envelope {
+	i := len(mail) - 1
+	for i >= 0 && mail[i].To != to {
 		i--
 	}
-	first := len(c.mail) == 0
-	if i < 0 || len(c.mail[i].Message.Context) >= parcelBytes {
-		parcel := &wire.RangeMessage{Kind: wire.RangeMessage_PARCEL, Context: make([]byte, 0, firstParcelBytes)}
-		i, c.mail = len(c.mail), append(c.mail, replica.Envelope{To: to, Message: parcel})
+	if i < 0 || len(mail[i].Message.Context) >= parcelBytes {
+		parcel := &wire.RangeMessage{Kind: wire.RangeMessage_PARCEL, Urgent: urgent, Context: make([]byte, 0, firstParcelBytes)}
+		i, mail = len(mail), append(mail, replica.Envelope{To: to, Message: parcel})
 	}
-	parcel := c.mail[i].Message
+	parcel := mail[i].Message
 	parcel.Context = appendItem(parcel.Context, id, m)
+	return mail
+}
+
+func (s *Store) sendUrgent() {
+	c := &s.courier
+	c.mu.Lock()
+	mail := append(make([]replica.Envelope, 0, fewStores), c.urgent...)
+	c.urgent = slices.Delete(c.urgent, 0, len(c.urgent))
 	c.mu.Unlock()
-	if first {
-		s.beat.parcelsWait()
+	for _, parcel := range mail {
+		s.cfg.Network.Send(parcel.To, parcel.Message)
 	}
 }
 

@@ -105,3 +105,28 @@ func TestAnswerToAnEarlierIncarnationIsIgnored(t *testing.T) {
 		require.Nil(t, <-answer)
 	})
 }
+
+// The votes on a batch of entries are all given by one task.
+func TestBurstOfUrgentItemsSharesParcels(t *testing.T) {
+	Run(t, 3, func(c *Cluster) {
+		const many = 100
+		c.Must(Put("k", "0"))
+		var parcels atomic.Int32
+		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+			if from == 1 && m.Kind == wire.RangeMessage_PARCEL {
+				parcels.Add(1)
+			}
+			return true
+		})
+		var answers []<-chan *wire.Response
+		for i := range many {
+			req := prepareOf(fmt.Sprint("k", i))
+			req.Urgent = true
+			answers = append(answers, askFirst(c, req))
+		}
+		for _, answer := range answers {
+			require.Equal(t, "1", Value(<-answer))
+		}
+		require.Less(t, int(parcels.Load()), many)
+	})
+}

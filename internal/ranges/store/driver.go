@@ -142,6 +142,7 @@ func (d *driver) poll() (now time.Duration) {
 	d.store.stirBy(fewRequests)
 	now, d.polled = d.store.env.Mono(), d.polled[:0]
 	for _, l := range d.loops {
+		l.stepped.Store(int64(now))
 		d.polled, l.dirty = append(d.polled, l.dirty...), slices.Delete(l.dirty, 0, len(l.dirty))
 	}
 	room := stepBytes

@@ -135,24 +135,50 @@ func TestHolderIsNotBlamedForItsFollowersBacklogs(t *testing.T) {
 	})
 }
 
+// stickLoop keeps a loop of store 1 in one step, with a write.
+func stickLoop(c *Cluster, d time.Duration) (until time.Time) {
+	until = time.Now().Add(d)
+	c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
+		if from == 1 && len(m.Entries) > 0 {
+			time.Sleep(time.Until(until))
+		}
+		return true
+	})
+	c.Start(1, Put("j", "first"))
+	return until
+}
+
 func TestHolderWhoseLoopsStandStillIsReplaced(t *testing.T) {
-	if known.Issue(t, "A leaseholder that is stuck but still answers its peers keeps its writes waiting", "is not less than") {
-		return
-	}
 	onPermittedRange(t, 3, func(c *Cluster) {
-		until := time.Now().Add(2 * time.Second)
-		c.SetFilter(func(from, _ wire.StoreID, m *wire.RangeMessage) bool {
-			if from == 1 && len(m.Entries) > 0 {
-				time.Sleep(time.Until(until))
-			}
-			return true
-		})
-		c.Start(1, Put("j", "first"))
+		until := stickLoop(c, 2*time.Second)
 		require.Less(c.T, timed(func() {
 			for c.Store(2).Lookup(Key("k"), false).Holder == 1 && time.Now().Before(until) {
 				<-c.Start(2, against(1, Put("k", "new")))
 				time.Sleep(callersPatience)
 			}
 		}), 500*time.Millisecond)
+		insist(c, 1, 2, Put("k", "newer"))
+		require.Less(c.T, timed(func() { requireSentAway(c, 1, Get("k", 0)) }), callersPatience)
+
+		time.Sleep(3 * time.Second)
+		c.Transfer("k", 1)
+		require.Equal(c.T, "newer", Value(<-c.Start(1, Get("k", 0))))
 	})
+}
+
+func TestStuckHolderServesReadsIfNoOtherCould(t *testing.T) {
+	for name, harm := range map[string]func(*Cluster){
+		"a follower is down":  func(c *Cluster) { c.Crash(3); time.Sleep(2 * time.Second) },
+		"a follower is stuck": func(c *Cluster) { c.Stall(3, true); c.Must(Put("k", "old")); time.Sleep(200 * time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onPermittedRange(t, 3, func(c *Cluster) {
+				harm(c)
+				defer c.Stall(3, false)
+				for until := stickLoop(c, time.Second); time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
+					require.Equal(c.T, "old", Value(<-c.Start(1, Get("k", 0))))
+				}
+			})
+		})
+	}
 }

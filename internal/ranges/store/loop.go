@@ -31,6 +31,8 @@ type loop struct {
 	inbox inbox
 	// oldest is when the first event came that has yet to be handled, or zero. queued is the same for those that are not admitted.
 	oldest, queued atomic.Int64
+	// stepped is when its replicas were last polled.
+	stepped atomic.Int64
 
 	// dirty replicas are polled in the next iteration, and awake ones have a tick due.
 	dirty, awake []*replica.Replica

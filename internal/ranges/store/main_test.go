@@ -14,6 +14,7 @@ func TestMain(m *testing.M) {
 		"TestCutOffHolderServesNoStaleRead",
 		"TestExpiredOwnIDSaysFromWhenOutcomesAreKnown",
 		"TestFollowerThatAMajorityNeedsIsRecalledAtOnce",
+		"TestHandoffThatLosesAStoreIsRepaired",
 		"TestLongHistoryIsCollectedInSteps",
 		"TestNoShortHistoryWithOneOldDiskLosesAWrite",
 		"TestOldDiskBesideAnAbsenteeMakesNoMajority",

@@ -86,19 +86,20 @@ type Config struct {
 
 // Store is a node's replicas. It is safe for concurrent use.
 type Store struct {
-	cfg       Config
-	env       replica.Env
-	loops     []*loop
-	crew      crew
-	beat      beat
-	index     index
-	early     earlyMessages
-	news      news
-	courier   courier
-	lobby     lobby
-	horizon   horizon
-	dropped   dropped
-	retention retention
+	cfg          Config
+	env          replica.Env
+	loops        []*loop
+	crew         crew
+	beat         beat
+	index        index
+	early        earlyMessages
+	news         news
+	courier      courier
+	lobby        lobby
+	horizon      horizon
+	dropped      dropped
+	retention    retention
+	peersFinding peersFinding
 	// cutting is held by a cut of the log, or by a copy that needs entries which have been applied.
 	cutting chan struct{}
 	// sound is what Mend was last given.

@@ -87,7 +87,7 @@ func (in *Intent) blocks(p *Plan) bool {
 	if in.Written() {
 		return p.Txn.ReadTimestamp < in.Commit && readsAny(p.Txn.Reads, in.Writes)
 	}
-	if in.addsIn != 0 && p.addsIn != 0 && in.addsIn != p.addsIn {
+	if in.addsIn != 0 && p.addsIn != 0 && (in.addsIn != p.addsIn || in.hasAnchorOf(p)) {
 		return false
 	}
 	return readsAny(p.Guarded(), in.Writes) || readsAny(in.Part.Reads, p.Writes) || shareKey(p.Writes, in.Writes) && !in.admits(p)
@@ -106,9 +106,13 @@ func (in *Intent) Overwrites(p *Plan) []byte {
 // admits reports whether p may be prepared beside a part whose keys it only writes. Commits under one anchor
 // are decided by one range, so their timestamps differ (X9).
 func (in *Intent) admits(p *Plan) bool {
-	oneAnchor := p.Anchor != nil && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor())
+	oneAnchor := in.hasAnchorOf(p)
 	if len(p.Adds)+len(in.Part.Adds) == 0 {
 		return oneAnchor
 	}
 	return in.admitsAdds(p, oneAnchor)
+}
+
+func (in *Intent) hasAnchorOf(p *Plan) bool {
+	return p.Anchor != nil && bytes.Equal(p.Anchor, in.Part.Id.GetAnchor())
 }

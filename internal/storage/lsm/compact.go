@@ -200,9 +200,10 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, hurried func() bool) error {
 	drained := t.drained(j.first, j.target)
 	runs := append(slices.Clip(drained), t.runs[j.target])
-	out := &Builder{db: db, tableBytes: db.tableBytes(t, &t.runs[j.target]), blockBytes: db.BlockBytes(), folders: j.target != t.level(lowest), category: category}
-	if size, _ := t.weigh(runs); j.target < t.level(0) || size < t.dataBytes/bulkShare {
-		out.blockBytes = db.smallBlockBytes()
+	size, _ := t.weigh(runs)
+	out := &Builder{
+		db: db, tableBytes: db.tableBytes(t, &t.runs[j.target]), blockBytes: db.blockBytesFor(t, size, j.target < t.level(0)),
+		folders: j.target != t.level(lowest), category: category,
 	}
 	defer out.Discard()
 	result, moves := movable(runs, j.merged)

@@ -56,9 +56,6 @@ type Options struct {
 
 const maxBufferBytes = 512 << 20
 
-// The cache is a quarter of the memory by default. So a tree of directFrom times its size has little in the system's cache.
-const directFrom = 32
-
 // spareName is the file that holds room for a flush.
 const spareName = "RESERVE"
 
@@ -195,21 +192,6 @@ func (db *DB) ShrinkCache(bytes int64) { db.cache.Shrink(bytes) }
 
 // WatchSize has one goroutine tell of the tables' bytes soon after each change, until the tree is closed.
 func (db *DB) WatchSize(tell func(tableBytes int64)) { db.sizeWatcher.Store(&tell) }
-
-// smallBlockBytes is the size of blocks in a small tree, and in the upper runs of any.
-func (db *DB) smallBlockBytes() int { return int(min(db.opts.BufferBytes*db.opts.Scale/256, 4<<10)) }
-
-// BlockBytes returns the size of blocks for the bulk of the tree. They grow with it, so that its indexes take no more than
-// about a quarter of the cache: a larger block costs a read some microseconds, and a page of index that is not cached a second read.
-func (db *DB) BlockBytes() int {
-	// The index of small blocks takes one part in indexShare of their size. A tree of under leastBuffers is likely to be in memory.
-	const indexShare, cacheShare, mostGrowth, leastBuffers = 40, 4, 8, 8
-	size, small := db.state.Load().fileBytes, int64(db.smallBlockBytes())
-	if size < leastBuffers*db.opts.BufferBytes {
-		return int(small)
-	}
-	return int(min(max(size/indexShare*cacheShare/max(db.opts.CacheBytes/small, 1), small), mostGrowth*small))
-}
 
 // Metrics describes a tree.
 type Metrics struct {

@@ -149,7 +149,7 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 		return len(requests)+len(db.requests) > 0 || len(s.frozen) > 1 || s.active.Bytes() > db.opts.BufferBytes/2
 	}
 	out := db.NewBuilder()
-	out.blockBytes, out.folders = db.smallBlockBytes(), true
+	out.blockBytes, out.folders = db.blockBytesFor(v.state.tree, v.state.frozenBytes(), true), true
 	defer out.Discard()
 	if err := db.merge(out, newIterator(last, last.End(), frozen, nil, Everything, 0), v.state.heldFrom(0), nil, true, hurried); err != nil {
 		return err

@@ -13,8 +13,6 @@ import (
 const (
 	// The tiers hold one part in tieredShare of what the lowest level does. That bounds the garbage in it.
 	tieredShare = 8
-	// A run of one part in bulkShare of the tree gets the blocks of its bulk.
-	bulkShare = 256
 	// Young runs are merged once there are youngRuns of them, or they hold levelBuffers times BufferBytes. That is
 	// also the size of a run of the first tier.
 	youngRuns, levelBuffers = 4, 8
@@ -116,7 +114,7 @@ func (db *DB) youngUrgency(t *tree) (urgency float64, lower bool) {
 	size, garbage := t.weigh(t.young())
 	urgency, lower = float64(db.backlog(t))/youngRuns, size+garbage >= min(t.baseBytes()/worthRatio, db.smallestLevel())
 	switch {
-	case db.descents[0].begun, lower && garbage >= max(size, db.idleBytes()):
+	case db.descents[0].begun, db.crowdsCache(t, size), lower && garbage >= max(size, db.idleBytes()):
 		return max(urgency, 1), true
 	case !lower && similarRuns(t.young()) < 2:
 		return 0, false

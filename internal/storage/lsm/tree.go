@@ -208,7 +208,7 @@ func (e *edit) finish() (_ *tree, dropped []*file) {
 			e.count(f, -1)
 		}
 	}
-	e.db.cache.ReadDirectly(e.fileBytes > directFrom*e.db.opts.CacheBytes)
+	e.db.cache.ReadDirectly(e.db.outgrown(&e.tree))
 	t := e.tree
 	t.runs = append(inUse(t.young()), t.runs[t.level(0):]...)
 	t.used = inUse(t.runs)

@@ -19,11 +19,12 @@ func (e *Engine) SheetBytes() int { return e.db.BlockBytes() }
 var errBadSheets = api.Errorf(api.Code_INVALID, "sheets to ingest must have live rows within their span and the limits, in key order, and values that a table can read")
 
 // TableOfSheets is Table for the live rows of some sheets, which must lie in s. Each sheet becomes a block, with its values as they are stored.
-func (e *Engine) TableOfSheets(sheets []byte, s span.Span, ts hlc.Timestamp, importID uint64) ([]byte, error) {
+// It appends the table to dst.
+func (e *Engine) TableOfSheets(dst, sheets []byte, s span.Span, ts hlc.Timestamp, importID uint64) ([]byte, error) {
 	if ts == 0 || importID == 0 || len(sheets) == 0 {
 		return nil, api.Errorf(api.Code_INVALID, "an ingest needs a timestamp, an import and rows")
 	}
-	file := bytes.NewBuffer(make([]byte, 0, len(sheets)+len(sheets)/6))
+	file := bytes.NewBuffer(append(make([]byte, 0, len(dst)+len(sheets)+len(sheets)/6), dst...))
 	w, tag := table.NewWriter(file, e.db.BlockBytes()), binary.BigEndian.AppendUint64([]byte{0}, importID)
 	var one sheet.Sheet
 	var key []byte

@@ -54,7 +54,7 @@ func TestTableOfSheetsHoldsWhatATableOfTheirLiveRowsDoes(t *testing.T) {
 	}
 	want := stored(func(e *Engine) ([]byte, error) { return e.Table(live, at, id) })
 	require.Greater(t, len(want), len(live))
-	require.Equal(t, want, stored(func(e *Engine) ([]byte, error) { return e.TableOfSheets(sheets, keys.Users, at, id) }))
+	require.Equal(t, want, stored(func(e *Engine) ([]byte, error) { return e.TableOfSheets(nil, sheets, keys.Users, at, id) }))
 }
 
 // Every replica would fail on such a table.
@@ -72,7 +72,7 @@ func TestSheetsThatNoTableMayHoldAreInvalid(t *testing.T) {
 		"zstd":            appendSheet(nil, sheet.Zstd, row("n", 500)),
 		"no live row":     appendSheet(nil, sheet.Snappy, rows.Entry{Key: keys.User([]byte("n")), Deleted: true}),
 	} {
-		_, err := e.TableOfSheets(append(bytes.Clone(first), second...), keys.UserSpan([]byte("b"), []byte("y")), 5, 7)
+		_, err := e.TableOfSheets(nil, append(bytes.Clone(first), second...), keys.UserSpan([]byte("b"), []byte("y")), 5, 7)
 		require.ErrorIs(t, err, errBadSheets, name)
 	}
 }

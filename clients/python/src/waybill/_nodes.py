@@ -95,9 +95,10 @@ class Nodes:
             streams = [stream for endpoint in self._endpoints for stream in endpoint.streams]
             if self._stop.wait(_TICK):
                 break
-            one_is_fit = any(s.fit and s.cluster == self._cluster for s in streams)
+            fit = [s for s in streams if s.fit and s.cluster == self._cluster]
+            one_speaks = any(s.speaks for s in fit)
             for stream in streams:
-                stream.judge(_TICK, self._node_timeout, one_is_fit)
+                stream.judge(_TICK, self._node_timeout, bool(fit), one_speaks)
         for stream in streams:
             stream.close(no_answer(self._closed or "the program has forked"))
             stream.join()

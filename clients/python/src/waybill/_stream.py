@@ -25,6 +25,8 @@ _CALL_BYTES, _CALL_ROWS = 48 << 20, 1 << 20
 _OPTIONS = [("grpc.max_receive_message_length", 128 << 20), ("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
 # A node speaks twice a second, so after this long it has missed two beats.
 _QUIET = 1.0
+# While another node speaks, a silent one keeps its calls for only this share of the node timeout.
+_SHARE_IF_ALONE = 0.2
 # How long a node that has failed a call comes after those that have not.
 _GRUDGE = 10.0
 
@@ -77,6 +79,11 @@ class Stream:
         return self._quiet < _QUIET and not self.beat.cut_off and not self.failure
 
     @property
+    def speaks(self) -> bool:
+        """Says that the node has missed no beat. One that fell silent together with an unfit one has."""
+        return self._quiet < _QUIET / 2
+
+    @property
     def trusted(self) -> bool:
         return self.fit and not self.outrun and time.monotonic() - self._let_down > _GRUDGE
 
@@ -102,10 +109,12 @@ class Stream:
         """Notes that a call has found no service here."""
         self._let_down = time.monotonic()
 
-    def judge(self, passed: float, node_timeout: float, another_is_fit: bool) -> None:
+    def judge(self, passed: float, node_timeout: float, another_is_fit: bool, another_speaks: bool) -> None:
         """Time is counted and not read off a clock, so that a program which was itself paused does not blame its nodes."""
         self._quiet += passed
-        if self._quiet > max(node_timeout, _QUIET) and all(self._quiet > patience for _, patience in self._pending.copy().values()):
+        pending = self._pending.copy().values()
+        allowed = node_timeout * _SHARE_IF_ALONE if another_speaks and pending else node_timeout
+        if self._quiet > max(allowed, _QUIET) and all(self._quiet > allowed + patience - node_timeout for _, patience in pending):
             self.close(no_answer(f"{self.address} is silent"))
         elif self.beat.cut_off and another_is_fit and self._pending:
             self.close(no_answer(f"{self.address} is cut off from its cluster"))

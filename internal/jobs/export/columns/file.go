@@ -3,7 +3,6 @@ package columns
 import (
 	"io"
 	"unicode/utf8"
-	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress/zstd"
@@ -65,7 +64,7 @@ func (f *File) Add(v *rows.Entry) error {
 	f.required(2, parquet.Int64Value(int64(v.Timestamp)))
 	f.required(3, parquet.BooleanValue(v.Deleted))
 	f.optional(4, author)
-	if err := f.addFields(v); err != nil {
+	if err := f.addFields(v, value.ByteArray()); err != nil {
 		return err
 	}
 	f.size += uint64(len(v.Key) + len(v.Value) + len(v.Author) + cellBytes*len(f.batch))
@@ -79,32 +78,25 @@ func (f *File) Add(v *rows.Entry) error {
 	return f.writer.Flush()
 }
 
-// addFields quotes no value in its errors, which are stored with the job and logged.
-func (f *File) addFields(v *rows.Entry) error {
+// addFields takes the held copy of the version's value, into which cells may point. It quotes no value in its errors, which are
+// stored with the job and logged.
+func (f *File) addFields(v *rows.Entry, held []byte) error {
 	if len(f.fields) == 0 {
 		return nil
-	}
-	// Each kind copies what it keeps.
-	object := gjson.Parse(unsafe.String(unsafe.SliceData(v.Value), len(v.Value)))
-	if !v.Deleted && (!object.IsObject() || !utf8.Valid(v.Value) || !gjson.ValidBytes(v.Value)) {
-		return api.Errorf(api.Code_INVALID, "the value of key %q is no JSON object, and so has no fields; export a span that has only such values", v.Key)
 	}
 	f.searches = f.searches[:0]
 	for i := range f.fields {
 		f.searches = append(f.searches, jsonfield.Search{Path: f.fields[i].path})
 	}
-	object.ForEach(func(key, value gjson.Result) bool {
-		for i := range f.searches {
-			f.searches[i].See(key.Str, &value)
-		}
-		return true
-	})
+	if !v.Deleted && (!utf8.Valid(held) || !jsonfield.Find(held, f.searches)) {
+		return api.Errorf(api.Code_INVALID, "the value of key %q is no JSON object, and so has no fields; export a span that has only such values", v.Key)
+	}
 	for i := range f.fields {
 		field, cell := &f.fields[i], parquet.NullValue()
 		if err := f.searches[i].Err; err != nil {
 			return api.Errorf(api.Code_INVALID, "the field %q of key %q %v", field.name, v.Key, err)
 		}
-		if member := f.searches[i].Found; member.Type != gjson.Null {
+		if member := &f.searches[i].Found; member.Type != gjson.Null {
 			var fits bool
 			if cell, fits = field.convert(member); !fits {
 				return api.Errorf(api.Code_INVALID, "the field %q of key %q is not %s", field.name, v.Key, field.wants)

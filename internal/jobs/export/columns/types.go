@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/tidwall/gjson"
@@ -28,7 +29,7 @@ type kind struct {
 	// wants ends the sentence "the field is not ...".
 	wants string
 	// convert gets a member that is not null. It never rounds, except to the nearest float.
-	convert func(gjson.Result) (_ parquet.Value, fits bool)
+	convert func(*gjson.Result) (_ parquet.Value, fits bool)
 }
 
 var kinds = map[string]kind{
@@ -60,28 +61,32 @@ func kindOf(name string) (kind, error) {
 		"and decimal(P,S), which has P digits, %d at most, and S of them after the point", name, wideDigits)
 }
 
-func toString(member gjson.Result) (parquet.Value, bool) {
+func toString(member *gjson.Result) (parquet.Value, bool) {
 	text := member.Raw
 	if member.Type == gjson.String {
 		text = member.Str
 	}
-	return parquet.ByteArrayValue([]byte(text)), member.Type != gjson.JSON && !lostCharacter(member)
+	return inPlace(text), member.Type != gjson.JSON && !lostCharacter(member)
+}
+
+func inPlace(text string) parquet.Value {
+	return parquet.ByteArrayValue(unsafe.Slice(unsafe.StringData(text), len(text)))
 }
 
 // lostCharacter reports whether the parser has put U+FFFD in the place of half a surrogate pair.
-func lostCharacter(member gjson.Result) bool {
+func lostCharacter(member *gjson.Result) bool {
 	const replacement = string(utf8.RuneError)
 	got := strings.Count(member.Str, replacement)
 	return got > 0 && got > strings.Count(member.Raw, replacement)+strings.Count(strings.ToLower(member.Raw), `\ufffd`)
 }
 
-func toJSON(member gjson.Result) (parquet.Value, bool) {
-	return parquet.ByteArrayValue([]byte(member.Raw)), true
+func toJSON(member *gjson.Result) (parquet.Value, bool) {
+	return inPlace(member.Raw), true
 }
 
 // fromText lets a type take strings too, and an empty one for null, since an import of CSV stores every cell as a string.
-func fromText(parse func(string) (parquet.Value, bool)) func(gjson.Result) (parquet.Value, bool) {
-	return func(member gjson.Result) (parquet.Value, bool) {
+func fromText(parse func(string) (parquet.Value, bool)) func(*gjson.Result) (parquet.Value, bool) {
+	return func(member *gjson.Result) (parquet.Value, bool) {
 		switch {
 		case member.Type != gjson.String:
 			return parse(member.Raw)
@@ -95,17 +100,34 @@ func fromText(parse func(string) (parquet.Value, bool)) func(gjson.Result) (parq
 // number has an exponent that is small enough to work out.
 var number = regexp.MustCompile(`^[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?$`)
 
+// scaledShort is scaled for numbers that are short and plain, as most are. It refuses all others.
+func scaledShort(text string, scale int) (n int64, ok bool) {
+	digits, negative := strings.CutPrefix(text, "-")
+	whole, fraction, pointed := strings.Cut(digits, ".")
+	if whole == "" || pointed && fraction == "" || len(fraction) > scale || len(whole)+scale > narrowDigits {
+		return 0, false
+	}
+	for i := range len(digits) {
+		if digit := digits[i] - '0'; digit <= 9 {
+			n = 10*n + int64(digit)
+		} else if i != len(whole) {
+			return 0, false
+		}
+	}
+	for range scale - len(fraction) {
+		n *= 10
+	}
+	if negative {
+		n = -n
+	}
+	return n, true
+}
+
 // scaled returns a number times a power of ten, or nil if that is not whole.
 func scaled(text string, scale int) *big.Int {
 	const longest = 400
-	if whole, fraction, pointed := strings.Cut(text, "."); len(fraction) <= scale && len(whole)+scale <= narrowDigits && pointed == (fraction != "") {
-		// Most numbers are short and plain, and need no fractions.
-		if n, err := strconv.ParseInt(whole+fraction, 10, 64); err == nil && strings.Trim(whole, "+-") != "" {
-			for range scale - len(fraction) {
-				n *= 10
-			}
-			return big.NewInt(n)
-		}
+	if n, short := scaledShort(text, scale); short {
+		return big.NewInt(n)
 	}
 	if len(text) > longest || !number.MatchString(text) {
 		return nil
@@ -138,17 +160,24 @@ func decimal(precision, scale int) kind {
 		physical = parquet.FixedLenByteArrayType(wideBytes)
 	}
 	limit, modulus := tenToThe(precision), new(big.Int).Lsh(big.NewInt(1), 8*wideBytes)
+	narrow := func(n int64) parquet.Value {
+		if precision <= shortDigits {
+			return parquet.Int32Value(int32(n))
+		}
+		return parquet.Int64Value(n)
+	}
 	return kind{
 		node:  parquet.Decimal(scale, precision, physical),
 		wants: fmt.Sprintf("a number with up to %d digits before the point and %d after it", precision-scale, scale),
 		convert: fromText(func(text string) (parquet.Value, bool) {
+			if n, short := scaledShort(text, scale); short && precision <= narrowDigits {
+				return narrow(n), max(n, -n) < limit.Int64()
+			}
 			switch n := scaled(text, scale); {
 			case n == nil || n.CmpAbs(limit) >= 0:
 				return parquet.Value{}, false
-			case precision <= shortDigits:
-				return parquet.Int32Value(int32(n.Int64())), true
 			case precision <= narrowDigits:
-				return parquet.Int64Value(n.Int64()), true
+				return narrow(n.Int64()), true
 			default:
 				twosComplement := n.Mod(n, modulus)
 				return parquet.FixedLenByteArrayValue(twosComplement.FillBytes(make([]byte, wideBytes))), true

@@ -8,7 +8,6 @@ import (
 	"io"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -73,6 +72,7 @@ type parquetFile struct {
 	mapping
 	source *watchedFile
 	file   *parquet.File
+	root   *column
 	// columns are the needed ones among the top ones. fieldOf has, for each of the mapping's names, its place among those, or -1.
 	columns []*column
 	fieldOf []int
@@ -91,7 +91,7 @@ func (f *parquetFile) guard(read func() error) (err error) {
 			err = damage{fmt.Errorf("%v", caught)}
 		}
 		if cause, damaged := errors.AsType[damage](err); damaged {
-			err = api.Errorf(api.Code_INVALID, "%s is cut off, damaged, encrypted or no Parquet file: %.200v%s", f.in.Name, cause.Error(), f.hint())
+			err = api.Errorf(api.Code_INVALID, "%s is cut off, damaged, encrypted or no Parquet file: %.200v", f.in.Name, cause.Error())
 			if unread := f.source.failure.Load(); unread != nil {
 				err = f.in.readError(*unread)
 			}
@@ -100,22 +100,13 @@ func (f *parquetFile) guard(read func() error) (err error) {
 	return read()
 }
 
-// hint names a fault of a sound file that looks like damage. See journal/bugs/2540-arrow-null-counts.md.
-func (f *parquetFile) hint() string {
-	if f.file == nil || !strings.HasPrefix(f.file.Metadata().CreatedBy, "parquet-cpp") {
-		return ""
-	}
-	return "; if it has lists of structs, have Arrow write it with data_page_version 1.0"
-}
-
 func (f *parquetFile) open(size int64) (err error) {
 	options := []parquet.FileOption{parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true)}
 	if f.file, err = parquet.OpenFile(f.source, size, options...); err != nil {
 		return damage{err}
 	}
-	root, err := readSchema(f.file.Metadata().Schema)
-	if err == nil {
-		err = f.pickColumns(root.children)
+	if f.root, err = readSchema(f.file.Metadata().Schema); err == nil {
+		err = f.pickColumns(f.root.children)
 	}
 	if err != nil {
 		return api.Errorf(api.Code_INVALID, "%s: %v", f.in.Name, err)
@@ -211,7 +202,7 @@ func (f *parquetFile) readGroup(number int, first uint64) error {
 	defer release()
 	r := &recordReader{leaves: make([]leafReader, len(group.ColumnChunks()))}
 	for _, leaf := range f.leaves {
-		r.leaves[leaf].pages = group.ColumnChunks()[leaf].Pages()
+		r.leaves[leaf].pages = f.pagesOf(number, leaf)
 		defer r.leaves[leaf].close()
 	}
 	maker := newRowMaker(f.in, f.mapping)

@@ -2,6 +2,7 @@ package source
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 
@@ -25,8 +26,12 @@ const (
 func (f *parquetFile) makeRoom(number int) (release func(), err error) {
 	chunks, room := f.file.Metadata().RowGroups[number].Columns, f.in.room
 	var pages int64
+	buffers := len(f.leaves)
 	for _, leaf := range f.leaves {
 		pages += max(chunks[leaf].MetaData.TotalUncompressedSize, 0)
+		if f.root.leaf(leaf).repeats > 0 {
+			buffers++ // That of recounted.
+		}
 	}
 	if pages > room.windowBytes {
 		pages = 0
@@ -42,21 +47,18 @@ func (f *parquetFile) makeRoom(number int) (release func(), err error) {
 		return nil, api.Errorf(api.Code_INVALID, "%s needs %d MiB of pages at once, and the limit is %d; write it with smaller row groups, "+
 			"as with DuckDB's ROW_GROUP_SIZE", f.in.Name, pages>>20, limit>>20)
 	}
-	return room.toParse(f.in.ctx, pageCopies*pages+int64(len(f.leaves)*f.readBytes))
+	return room.toParse(f.in.ctx, pageCopies*pages+int64(buffers*f.readBytes))
 }
 
 // largestPages returns the size of a column's dictionary and its largest other page, from their headers.
 func (f *parquetFile) largestPages(chunk *format.ColumnMetaData) (int64, error) {
-	start := chunk.DataPageOffset
-	if chunk.DictionaryPageOffset > 0 {
-		start = min(start, chunk.DictionaryPageOffset)
-	}
+	start := startOf(chunk)
 	var dictionary, largest int64
 	for end := start + chunk.TotalCompressedSize; start < end; {
 		section := io.NewSectionReader(f.source, start, end-start)
 		buffered := bufio.NewReader(section)
-		var header format.PageHeader
-		if err := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(buffered)).Decode(&header); err != nil {
+		header, err := readHeader(buffered)
+		if err != nil {
 			return 0, err
 		}
 		if size := int64(header.UncompressedPageSize); header.Type == format.DictionaryPage {
@@ -68,6 +70,16 @@ func (f *parquetFile) largestPages(chunk *format.ColumnMetaData) (int64, error) 
 		start += read - int64(buffered.Buffered()) + max(int64(header.CompressedPageSize), 0)
 	}
 	return dictionary + largest, nil
+}
+
+// startOf returns the offset of a column's first page.
+func startOf(chunk *format.ColumnMetaData) int64 {
+	return cmp.Or(chunk.DictionaryPageOffset, chunk.DataPageOffset)
+}
+
+func readHeader(from *bufio.Reader) (*format.PageHeader, error) {
+	header := new(format.PageHeader)
+	return header, thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(from)).Decode(header)
 }
 
 // leafReader gives the values of one column of a row group. Each is valid until the next is asked for.

@@ -40,6 +40,16 @@ type column struct {
 
 func (c *column) nested() bool { return c.scalar == nil || c.repeated }
 
+// leaf returns the column beneath this one that holds values and has a given number.
+func (c *column) leaf(number int) *column {
+	for _, child := range c.children {
+		if number < child.endLeaf {
+			return child.leaf(number)
+		}
+	}
+	return c
+}
+
 func (c *column) supported() error {
 	if c.unknown != "" {
 		return fmt.Errorf("the column %q is %s, which cannot be imported; cast it to JSON or text", c.name, c.unknown)

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
-	"github.com/tallowmere/waybill/test/known"
 )
 
 func readSeeking(room *Room, file []byte, at io.ReaderAt, spec *api.ImportFormat) ([]row, error) {
@@ -96,13 +95,22 @@ func TestEveryTypeOfArrowImportsExactly(t *testing.T) {
 	}
 }
 
+// Bug 2540.
 func TestArrowsListsOfStructsImportFromPagesOfVersion2(t *testing.T) {
-	if known.Issue(t, "Arrow's lists of structs are refused in data pages of version 2", "data_page_version 1.0") {
-		return
-	}
 	rows, err := readColumns(fixture(t, "arrow_v2_structs.parquet"), keyedByID)
 	require.NoError(t, err)
 	require.Equal(t, []row{{"1", `{"id":1,"tags":{"a":{"n":1},"b":null}}`, 1}, {"2", `{"id":2,"tags":null}`, 2}}, rows)
+
+	rows, err = readColumns(fixture(t, "arrow_v2_pages.parquet"), keyedByID)
+	require.NoError(t, err)
+	require.Len(t, rows, 500)
+	for i, got := range rows {
+		legs := []string{`null`, `[]`, `[null,{"km":null}]`, fmt.Sprintf(`[{"km":%d}]`, i)}[i%4]
+		if 100 <= i && i < 300 {
+			legs = `null`
+		}
+		require.Equal(t, fmt.Sprintf(`{"id":%d,"legs":%s}`, i, legs), got.value)
+	}
 }
 
 func TestParquetFollowsTheRulesOfOtherFiles(t *testing.T) {

@@ -174,6 +174,7 @@ func (w work) settle(r Spent) error {
 	m.Progress.Floor, m.Progress.Released = max(m.Progress.Floor, w.now)+1, true
 	m.State.Merge, m.State.FrozenFor = nil, 0
 	m.State.LostUntil = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
+	m.State.Spared = nil
 	w.StandbyEnd.End(&m)
 	if err := w.fenceUnreconciled(&m); err != nil {
 		return err

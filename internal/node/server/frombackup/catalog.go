@@ -3,8 +3,10 @@ package frombackup
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -45,6 +48,7 @@ type Backup struct {
 	view     atomic.Pointer[view]
 	wanted   chan struct{}
 	revoked  map[string]bool
+	seen     chain.Seen
 }
 
 // view is one look at the URL.
@@ -60,7 +64,7 @@ type view struct {
 
 // Open reads the manifests. It fails if there are none, or they do not cover a Present that is given.
 func Open(ctx context.Context, cfg Config) (*Backup, error) {
-	b := &Backup{Config: cfg, wanted: make(chan struct{}, 1), revoked: map[string]bool{}}
+	b := &Backup{Config: cfg, wanted: make(chan struct{}, 1), revoked: map[string]bool{}, seen: chain.Seen{}}
 	v := b.look(ctx, nil)
 	if v.failure != nil {
 		return nil, v.failure
@@ -79,6 +83,15 @@ func Open(ctx context.Context, cfg Config) (*Backup, error) {
 
 // Present returns the time of a read that names none.
 func (b *Backup) Present() (hlc.Timestamp, error) { return b.current().present() }
+
+// newRun returns a run for a server that starts now. A scan's pages carry it, so it must differ wherever the rows of a time may.
+// The link of a fixed present proves all that is served, so servers of that one can stand in for each other.
+func (b *Backup) newRun() run.Run {
+	if plan, err := b.current().plan(0, span.Set{}); err == nil && b.Config.Present != 0 {
+		return run.Run{ID: run.ID(binary.BigEndian.Uint64(plan.Link) | 1)}
+	}
+	return run.Run{ID: run.ID(rand.Uint64() | 1)}
+}
 
 func (b *Backup) current() *view { return b.view.Load() }
 
@@ -101,6 +114,10 @@ func (b *Backup) look(ctx context.Context, last chain.Catalog) *view {
 		b.Cluster = maker
 	}
 	b.heedRevocations(links)
+	if err := b.seen.Add(catalog); err != nil {
+		v.failure = api.Errorf(api.Code_REFUSED, "%v: start the server again to read that", err)
+		return v
+	}
 	v.catalog = catalog
 	return v
 }

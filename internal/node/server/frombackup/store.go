@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/client/route"
 )
 
@@ -34,10 +35,16 @@ var (
 	ErrNoOrders = api.Errorf(api.Code_REFUSED, "this server reads a backup, and answers only gets, scans, counts and histories: ask a cluster")
 )
 
-var errMovedOn = api.Errorf(api.Code_CONFLICT, "the backup has got a new link since the transaction began; serve it with --as-of to hold its present still")
+var (
+	errMovedOn   = api.Errorf(api.Code_CONFLICT, "the backup has got a new link since the transaction began; serve it with --as-of to hold its present still")
+	errRestarted = api.Errorf(api.Code_CONFLICT, "the read began at another server, or before this one started, and its backup may have had other rows: start it again")
+)
 
 // Store implements kvservice.Store and kv.Indexes.
 type Store struct {
+	// Run lasts as long as the store.
+	Run run.Run
+
 	backup *Backup
 	cache  *archive.Cache
 	route  *wire.Route
@@ -50,7 +57,7 @@ type Store struct {
 func Start(backup *Backup) *Store {
 	whole := &wire.Descriptor{Id: keys.FirstFreeRangeID, Start: keys.All.Start, End: keys.All.End, Generation: 1, Replicas: []*wire.Replica{{Store: ID, Serial: 1}}}
 	s := &Store{
-		backup: backup, cache: archive.NewCache(backup.Store), route: &wire.Route{Range: whole, Holder: ID, Term: 1}, tasks: route.NewTasks(),
+		Run: backup.newRun(), backup: backup, cache: archive.NewCache(backup.Store), route: &wire.Route{Range: whole, Holder: ID, Term: 1}, tasks: route.NewTasks(),
 		gets: semaphore.NewWeighted(getsAtOnce), histories: semaphore.NewWeighted(historiesAtOnce),
 	}
 	s.tasks.Go(backup.follow)
@@ -104,6 +111,9 @@ func (s *Store) Submit(req *wire.Request, done func(*wire.Response)) {
 }
 
 func (s *Store) serve(ctx context.Context, req *wire.Request) (*wire.Response, error) {
+	if stamp := run.ID(req.Stamp()); stamp != 0 && stamp != s.Run.ID {
+		return nil, errRestarted
+	}
 	switch {
 	case req.Commit != nil:
 		return s.commit(req.Commit)

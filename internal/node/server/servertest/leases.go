@@ -6,8 +6,8 @@ import (
 	"github.com/tallowmere/waybill/test/scene"
 )
 
-// HoldLeases is an option with which neither balance nor shedding moves a lease or a replica.
-func HoldLeases(cfg *server.Config) { cfg.Limits.NoLevelling = true }
+// HoldLeases is an option with which neither balance nor shedding moves a lease or a replica, and no range gets five voters unasked.
+func HoldLeases(cfg *server.Config) { cfg.Limits.NoLevelling, cfg.Limits.ThreeVoters = true, true }
 
 // GiveLeases sets a scene in which a node holds the ranges of some tagged keys.
 func (c *Cluster) GiveLeases(i int, keys ...[]byte) {

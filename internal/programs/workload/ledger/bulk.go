@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -111,6 +114,23 @@ func (l *Ledger) importRows(most uint32, build func(shipment, number uint32) Row
 // Purge deletes, key by key, nine in ten of the events that no timeline shows any more, and returns
 // how many it deleted. Traffic may go on, but no other purge.
 func (l *Ledger) Purge(ctx context.Context) (int, error) {
+	var total atomic.Int64
+	lanes, ctx := errgroup.WithContext(ctx)
+	for lane := range l.purgeLanes() {
+		lanes.Go(func() error {
+			purged, err := l.purgeLane(ctx, lane)
+			total.Add(int64(purged))
+			return err
+		})
+	}
+	err := lanes.Wait()
+	return int(total.Load()), err
+}
+
+func (l *Ledger) purgeLanes() uint32 { return uint32(max(l.config.Purgers, 1)) }
+
+// purgeLane takes whole blocks, so that a shipment's batches follow each other and a batch meets few ranges.
+func (l *Ledger) purgeLane(ctx context.Context, lane uint32) (int, error) {
 	var total int
 	batch := purgeBatch{below: map[uint32]uint32{}}
 	flush := func() error {
@@ -120,6 +140,9 @@ func (l *Ledger) Purge(ctx context.Context) (int, error) {
 		return err
 	}
 	for shipment, h := range l.written {
+		if shipment/l.block/l.share.Of%l.purgeLanes() != lane {
+			continue
+		}
 		commits, purged := h.asOf(newestVersion)
 		for event := purged; event+timelineEvents < l.firstEvents+uint32(len(commits)); event++ {
 			if l.survives(shipment, event) {

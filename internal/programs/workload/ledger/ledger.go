@@ -45,6 +45,8 @@ type Config struct {
 	// Ranges is how many pieces [Ledger.SplitKeys] cuts the data into.
 	Ranges int
 	Share  Share
+	// Purgers is how many transactions [Ledger.Purge] has under way. Zero means one.
+	Purgers int
 }
 
 // Ledger is one run. Its methods are safe for concurrent use, except where they say otherwise.

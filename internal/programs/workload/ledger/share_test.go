@@ -184,3 +184,21 @@ func TestASpreadRoundsUpByAnEighthAtMost(t *testing.T) {
 		require.Equal(t, time.Microsecond, s.Percentile(50))
 	}
 }
+
+func TestSeveralPurgersDeleteWhatOneWould(t *testing.T) {
+	purged := map[int]int{}
+	for _, purgers := range []int{1, 3} {
+		all := newShares(t, Mixes()[0])
+		all.traffic(rand.New(rand.NewPCG(1, 2)), 3000)
+		for _, b := range all {
+			b.config.Purgers = purgers
+			n, err := b.Purge(t.Context())
+			require.NoError(t, err)
+			purged[purgers] += n
+		}
+		_, found := all.audit(all[0].store.clock)
+		require.Empty(t, found)
+	}
+	require.Positive(t, purged[1])
+	require.Equal(t, purged[1], purged[3])
+}

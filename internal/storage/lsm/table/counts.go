@@ -10,6 +10,10 @@ import (
 // Their number alone does not tell: a sound volume of 1 ms has as many under way at 50,000 reads a second.
 const crowdedWaits, crowdedTime = 48, 3 * time.Millisecond
 
+// A batch starts all its transfers before one worker waits for them. So a disk that stalls could have its queue filled with few
+// reads waiting, and the next brief read would then block a thread that keeps its processor. No more than mostStarted are left to it.
+const mostStarted = 64
+
 // The time of a wait is averaged over about so many.
 const recentWaits = 16
 
@@ -27,6 +31,8 @@ type Reads struct {
 type readCounts struct {
 	count, bytes, waits, waited, pages atomic.Int64
 	waiting                            atomic.Int32
+	// started is about how many transfers brief reads have started that no read has come back for.
+	started atomic.Int32
 	// recent is how long waits have lately taken, and ended when the last one did.
 	recent, ended atomic.Int64
 }
@@ -41,6 +47,9 @@ func (c *Cache) Reads() Reads {
 func (c *Cache) Waiting() int { return int(c.reads.waiting.Load()) }
 
 func (c *Cache) crowded() bool {
+	if c.reads.started.Load() >= mostStarted {
+		return true
+	}
 	// A disk that hangs ends no wait.
 	return c.Waiting() >= crowdedWaits && time.Duration(max(c.reads.recent.Load(), time.Now().UnixNano()-c.reads.ended.Load())) >= crowdedTime
 }
@@ -48,6 +57,13 @@ func (c *Cache) crowded() bool {
 func (r *readCounts) add(bytes int) {
 	r.count.Add(1)
 	r.bytes.Add(int64(bytes))
+}
+
+// collect counts a read that may have been started for. Counts that race may be lost.
+func (r *readCounts) collect() {
+	if n := r.started.Load(); n > 0 {
+		r.started.Store(n - 1)
+	}
 }
 
 func (r *readCounts) beginWait() time.Time {
@@ -63,4 +79,7 @@ func (r *readCounts) endWait(began time.Time) {
 	r.waited.Add(took)
 	r.recent.Add((took - r.recent.Load()) / recentWaits)
 	r.ended.Store(now.UnixNano())
+	if took < int64(crowdedTime) {
+		r.started.Store(0) // The disk keeps up, so those were only left behind.
+	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // In a store many times the size of memory, the system's cache seldom has a block and will not keep it. Filling that cache is then
-// half of a miss's cost. So a brief read queues a direct transfer instead. The first request that is tried again starts all that are
-// queued in one call, which is after its whole batch has been tried. Whatever goes wrong, the block is read in the usual way.
+// half of a miss's cost. So a brief read queues a direct transfer instead. The first read that may wait starts all that are queued
+// in one call, which so takes no time from the threads that serve sockets. Whatever goes wrong, the block is read in the usual way.
 
 var probeDirect = probe.New("block_read_directly")
 
@@ -32,6 +32,9 @@ type directReads struct {
 	// wanted says that the store is large enough.
 	wanted   atomic.Bool
 	coldness atomic.Int32
+
+	// starting is held for the call that starts transfers, and comes before mu, which brief reads need meanwhile.
+	starting sync.Mutex
 
 	mu sync.Mutex
 	// queue is nil until it is first needed, and for good if refused is set.
@@ -75,6 +78,8 @@ func (c *Cache) ReadDirectly(wanted bool) { c.direct.wanted.Store(wanted) }
 // Close ends the cache's use, after all its tables have been closed.
 func (c *Cache) Close() {
 	d := &c.direct
+	d.starting.Lock()
+	defer d.starting.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.queue.close()
@@ -99,8 +104,14 @@ func (d *directReads) read(t *Table, fd uintptr, into []byte, offset int64, brie
 		if known, landed := d.collect(transfer{t, offset}, into, false); known {
 			return landed
 		}
-		if brief && t.file.align != 0 && !isCached(fd, offset, int64(len(into))) && d.add(transfer{t, offset}, len(into)) {
-			return d.note(false)
+		if brief && t.file.align != 0 && !isCached(fd, offset, int64(len(into))) {
+			added, full := d.add(transfer{t, offset}, len(into))
+			if full {
+				d.start()
+			}
+			if added {
+				return d.note(false)
+			}
 		}
 	}
 	cached := readCached(fd, into, offset)
@@ -110,13 +121,13 @@ func (d *directReads) read(t *Table, fd uintptr, into []byte, offset int64, brie
 	return cached
 }
 
-// add queues a transfer, unless it is the turn of the system's cache or there is no room.
-func (d *directReads) add(read transfer, length int) bool {
+// add queues a transfer, unless it is the turn of the system's cache or there is no room. If no more can be queued, they must start.
+func (d *directReads) add(read transfer, length int) (added, full bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.misses++
-	if d.blocks[read] != nil || d.misses%cachedShare == 0 || !d.ready() {
-		return false
+	if d.blocks[read] != nil || d.misses%cachedShare == 0 || d.queued == mostQueued || !d.ready() {
+		return false, false
 	}
 	h := &read.table.file
 	b := &directBlock{transfer: read, fd: h.directFD, skip: int(read.offset) % h.align, length: length}
@@ -125,14 +136,11 @@ func (d *directReads) add(read transfer, length int) bool {
 		b.taken += directBytes - b.taken%directBytes
 	}
 	if !d.makeRoom(b.taken + int64(size)) {
-		return false
+		return false, false
 	}
 	b.memory, d.head = d.queue.memory[b.taken%directBytes:][:size], b.taken+int64(roundUp(size, pageBytes))
 	d.blocks[read], d.order, d.queued = b, append(d.order, b), d.queued+1
-	if d.queued == mostQueued {
-		d.startQueued()
-	}
-	return true
+	return true, d.queued == mostQueued
 }
 
 func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
@@ -153,7 +161,6 @@ func (d *directReads) makeRoom(end int64) bool {
 	for len(d.order) > 0 && d.order[0].taken+directBytes < end {
 		oldest := d.order[0]
 		if oldest.state < blockLanded {
-			d.startQueued()
 			d.reap(0)
 			return false
 		}
@@ -165,23 +172,28 @@ func (d *directReads) makeRoom(end int64) bool {
 
 // start has the queued transfers begin. That must precede the closing of any descriptor, whose number may then be another file's.
 func (d *directReads) start() {
+	d.starting.Lock()
+	defer d.starting.Unlock()
+	var room [mostQueued]*directBlock
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.startQueued()
-}
-
-func (d *directReads) startQueued() {
-	if d.queued == 0 {
+	from := len(d.order) - d.queued
+	blocks, first := append(room[:0], d.order[from:]...), d.first+uint64(from)
+	for _, b := range blocks {
+		b.state = blockFlying
+	}
+	d.queued, d.flying = 0, d.flying+len(blocks)
+	d.mu.Unlock()
+	if len(blocks) == 0 {
 		return
 	}
-	from := len(d.order) - d.queued
-	started := d.queue.start(d.order[from:], d.first+uint64(from))
-	for i, b := range d.order[from:] {
-		if b.state = blockFlying; i >= started {
+	if refused := blocks[d.queue.start(blocks, first):]; len(refused) > 0 {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for _, b := range refused {
 			b.state = blockLost
 		}
+		d.flying -= len(refused)
 	}
-	d.queued, d.flying = 0, d.flying+started
 }
 
 // reap learns of the transfers that have ended. It lets go of the lock if it is to wait for one.
@@ -217,12 +229,8 @@ func (d *directReads) collect(read transfer, into []byte, wait bool) (known, lan
 	if b == nil || b.length != len(into) {
 		return false, false
 	}
-	switch b.state {
-	case blockQueued:
-		d.startQueued()
-	case blockFlying:
+	if b.state == blockFlying {
 		d.reap(0)
-	default:
 	}
 	for began := time.Now(); wait && b.state == blockFlying && time.Since(began) < directPatience; {
 		d.reap(directPatience)
@@ -237,6 +245,7 @@ func (d *directReads) collect(read transfer, into []byte, wait bool) (known, lan
 // await is the way of a read that may wait. It reports false if the block has to be read in the usual way.
 func (d *directReads) await(read transfer, into []byte) (landed bool) {
 	if d.wanted.Load() {
+		d.start()
 		_, landed = d.collect(read, into, true)
 	}
 	return landed

@@ -63,8 +63,9 @@ func TestABatchsMissesStartTogetherAndLeaveTheSystemsCacheAlone(t *testing.T) {
 	for i := range batch {
 		require.False(t, findsBriefly(table, all[100*i].Key()))
 	}
-	require.Equal(t, batch, d.queued)
-	findsBriefly(table, all[0].Key())
+	require.False(t, findsBriefly(table, all[0].Key()))
+	require.Equal(t, batch, d.queued, "a thread that serves sockets has started them")
+	require.NoError(t, requireEntry(table, all[0]))
 	require.Zero(t, d.queued)
 	for i := range batch {
 		require.NoError(t, requireEntry(table, all[100*i]))

@@ -71,6 +71,22 @@ func TestABriefReadLeavesACrowdedDiskAlone(t *testing.T) {
 	}
 }
 
+// No read waits yet, since a batch starts all its transfers first (bug 3101).
+func TestBriefReadsDoNotFillTheQueueOfADiskThatStalls(t *testing.T) {
+	const valueBytes, blocks = 256, 4 << 20 / (32 << 10)
+	table, _, _ := coldBlock(t, valueBytes)
+	stalled := NewSlowDisk(time.Hour, 0)
+	table.cache.Slow = stalled
+	for block := blocks - 1; block >= 0; block-- { // backwards, so that the system reads nothing ahead
+		findsBriefly(table, numbered(block*(32<<10)/valueBytes))
+	}
+	require.NotEmpty(t, stalled.ends)
+	require.LessOrEqual(t, len(stalled.ends), mostStarted)
+
+	table.cache.reads.endWait(table.cache.reads.beginWait().Add(time.Minute))
+	require.False(t, table.cache.crowded(), "a quick wait shows that the stall is over")
+}
+
 func TestManyQuickWaitsAreNoCrowd(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := NewCache(0, 0)

@@ -18,7 +18,7 @@ func TestATerabyteOfTablesNeedsUnderSixGigabytesOfMemory(t *testing.T) {
 	upperIndexes, upperFilters, upperKept := footprintPerTB(t, true)
 	all := (8*indexes + upperIndexes + upperFilters) / 9
 	t.Logf("for each TB, %.2f GB in all; the lowest level has %.2f GB of indexes and %.2f GB of filters", all/1e9, indexes/1e9, unread/1e9)
-	require.Less(t, indexes, 3.5e9)
+	require.Less(t, indexes, 1.8e9)
 	require.Less(t, all, 6e9)
 	require.Less(t, (8*kept+upperKept)/9, 100e6)
 }

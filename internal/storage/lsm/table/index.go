@@ -4,87 +4,144 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sort"
+	"unsafe"
 
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
 // groupItems is how many items an index's summary has one abbreviation for.
-const groupItems = 8
+const groupItems = 4
 
-// An item's value is a Location and, unless they are zero, the high bits of its offset.
+// A stored item's value is a Location and, unless they are zero, the high bits of its offset.
 const nearItemBytes, farItemBytes = 8, 12
 
+// usualSuffix is the room on the stack in which a suffix is spelled out.
+const usualSuffix = 64
+
 // index lists blocks, or the pages of a lower index, by their last keys. It is stored as a block of entries whose
-// values are locations, and held in a form that a search waits for only twice: for this, and for one group of items.
+// values are locations, and held in a form of which a search reads only the summary and one group of items.
 type index struct {
 	// prefix is shared by all the keys. The abbreviations and suffixes are of what follows it.
 	prefix []byte
 	// summary has the last abbreviation of each whole group.
 	summary []uint64
-	items   []item
+	// packed has count items, each as what it differs by from the one before in its group. That halves their memory, which
+	// decides how small a large store's blocks can be. starts says where each group is.
+	packed []byte
+	starts []uint32
+	count  int
+	// origin is what each group's first item differs from.
+	origin struct{ timestamp, end uint64 }
 	// pages is, in a top index, what each item locates.
 	pages []slot[index]
 	// These hold the prefix and the summary if they fit.
-	shortPrefix  [40]byte
-	shortSummary [16]uint64
-
-	// high has the high bits of each item's offset, or is nil if all are zero.
-	high []uint32
-
-	// A search seldom needs these. A timestamp is the highest in a block of the current stream, and the last in one of history.
-	timestamps []uint64
-	// starts has one more than there are items, which says where the last suffix ends.
-	starts   []uint32
-	suffixes []byte
+	shortPrefix  [32]byte
+	shortSummary [32]uint64
 }
 
+// item is one that has been read from packed. There it is a block's head with the length in place of the value's, then
+// the gap since the extent before, and then the end of the suffix.
 type item struct {
-	abbreviation uint64
-	location     Location
+	// Its suffix is so much of the one before, and then own.
+	shared int
+	own    []byte
+	// timestamp is the highest in a block of the current stream, and the last in one of history.
+	timestamp, end uint64
+	length         int
+	// next is where the item after it is.
+	next int
 }
 
 // parse fills an empty index, and reports whether the block is well formed.
 func (x *index) parse(b *block) bool {
-	n := b.len()
-	shared := entry.Shared(b.key(0), b.key(n-1))
-	x.prefix, x.summary = append(x.shortPrefix[:0], b.key(0)[:shared]...), x.shortSummary[:0]
-	x.items, x.timestamps, x.starts = make([]item, n), make([]uint64, n), make([]uint32, n+1)
-	x.suffixes = make([]byte, 0, max(len(b.keys)-n*shared, 0))
-	for i := range n {
-		location, _ := b.value(i)
-		if len(b.key(i)) < shared || len(location) != nearItemBytes && len(location) != farItemBytes {
+	shared := entry.Shared(b.key(0), b.key(b.len()-1))
+	x.prefix, x.summary, x.count = append(x.shortPrefix[:0], b.key(0)[:shared]...), x.shortSummary[:0], b.len()
+	x.starts = make([]uint32, 0, (x.count+groupItems-1)/groupItems)
+	if x.count/groupItems > len(x.shortSummary) {
+		x.summary = make([]uint64, 0, x.count/groupItems)
+	}
+	packed := make([]byte, 0, len(b.content)+len(b.content)/2)
+	var before item
+	var previous []byte
+	for i := range b.len() {
+		at, ok := extentIn(b, i)
+		if !ok || len(b.key(i)) < shared {
 			return false
 		}
-		if len(location) == farItemBytes {
-			if x.high == nil {
-				x.high = make([]uint32, n)
-			}
-			x.high[i] = binary.LittleEndian.Uint32(location[nearItemBytes:])
+		suffix, ts := b.key(i)[shared:], b.heads[i].timestamp
+		if i == 0 {
+			x.origin.timestamp, x.origin.end = ts, uint64(at.offset)
 		}
-		suffix := b.key(i)[shared:]
-		x.items[i] = item{entry.Abbreviate(suffix), Location(binary.LittleEndian.Uint64(location))}
-		x.suffixes = append(x.suffixes, suffix...)
-		x.timestamps[i], x.starts[i+1] = b.heads[i].timestamp, uint32(len(x.suffixes))
-		if (i+1)%groupItems == 0 {
-			x.summary = append(x.summary, x.items[i].abbreviation)
+		if i%groupItems == 0 {
+			x.starts = append(x.starts, uint32(len(packed)))
+			before, previous = x.beforeGroup(i/groupItems), nil
+		} else if (i+1)%groupItems == 0 {
+			x.summary = append(x.summary, entry.Abbreviate(suffix))
 		}
+		n := entry.Shared(previous, suffix)
+		packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(n)), uint64(len(suffix)-n))
+		packed = binary.AppendVarint(binary.AppendUvarint(packed, uint64(at.length)), int64(ts-before.timestamp))
+		packed = append(binary.AppendUvarint(packed, uint64(at.offset)-before.end), suffix[n:]...)
+		before.timestamp, before.end, previous = ts, uint64(at.end()), suffix
 	}
+	x.packed = bytes.Clone(packed)
 	return true
 }
 
+// extentIn returns what an entry of a stored index locates.
+func extentIn(b *block, i int) (_ extent, wellFormed bool) {
+	var high uint32
+	value, _ := b.value(i)
+	if len(value) == farItemBytes {
+		high = binary.LittleEndian.Uint32(value[nearItemBytes:])
+	} else if len(value) != nearItemBytes {
+		return extent{}, false
+	}
+	return Location(binary.LittleEndian.Uint64(value)).with(high), true
+}
+
 func (x *index) bytes() int64 {
-	const fixed, perItem = 344, 16 + 8 + 4
-	return int64(fixed + perItem*len(x.items) + len(x.suffixes) + 4*len(x.high))
+	size := int(unsafe.Sizeof(*x)) + cap(x.packed) + 4*cap(x.starts)
+	if len(x.summary) > len(x.shortSummary) {
+		size += 8 * cap(x.summary)
+	}
+	return int64(size)
+}
+
+func (x *index) beforeGroup(group int) item {
+	return item{timestamp: x.origin.timestamp, end: x.origin.end, next: int(x.starts[group])}
+}
+
+// advance makes an item the next of its group.
+func (x *index) advance(it *item) {
+	shared, own, length, distance, at := readHead(x.packed, it.next)
+	gap, at := uvarint(x.packed, at)
+	it.shared, it.length, it.next = int(shared), int(length), at+int(own)
+	it.own, it.timestamp, it.end = x.packed[at:it.next], it.timestamp+(distance>>1^-(distance&1)), it.end+gap+length
+}
+
+func (x *index) item(i int) item {
+	it := x.beforeGroup(i / groupItems)
+	for range i%groupItems + 1 {
+		x.advance(&it)
+	}
+	return it
 }
 
 func (x *index) extent(i int) extent {
-	if x.high == nil {
-		return x.items[i].location.with(0)
-	}
-	return x.items[i].location.with(x.high[i])
+	it := x.item(i)
+	return extent{int64(it.end) - int64(it.length), it.length}
 }
 
-func (x *index) suffix(i int) []byte { return x.suffixes[x.starts[i]:x.starts[i+1]] }
+// suffix spells out item i's, over what room holds.
+func (x *index) suffix(room []byte, i int) []byte {
+	it := x.beforeGroup(i / groupItems)
+	for range i%groupItems + 1 {
+		x.advance(&it)
+		room = append(room[:it.shared], it.own...)
+	}
+	return room
+}
 
 // compare orders item i's key against key.
 func (x *index) compare(i int, key []byte) int {
@@ -92,12 +149,7 @@ func (x *index) compare(i int, key []byte) int {
 	if !ok {
 		return bytes.Compare(x.prefix, key)
 	}
-	if own, other := x.items[i].abbreviation, entry.Abbreviate(rest); own < other {
-		return -1
-	} else if own > other {
-		return 1
-	}
-	return bytes.Compare(x.suffix(i), rest)
+	return bytes.Compare(x.suffix(make([]byte, 0, usualSuffix), i), rest)
 }
 
 // search returns the first item whose last entry is not before the key and timestamp, or the number of items.
@@ -108,23 +160,35 @@ func (x *index) search(key []byte, ts uint64) int {
 		if bytes.Compare(key, x.prefix) < 0 {
 			return 0
 		}
-		return len(x.items)
+		return x.count
 	}
 	abbreviation := entry.Abbreviate(rest)
-	low := entry.Rank(x.summary, abbreviation) * groupItems
-	for _, item := range x.items[low:min(low+groupItems, len(x.items))] {
-		if item.abbreviation < abbreviation {
-			low++
+	group := entry.Rank(x.summary, abbreviation)
+	if tied := x.summary[group:]; len(tied) > 0 && tied[0] == abbreviation {
+		first := group
+		group += sort.Search(len(tied), func(i int) bool {
+			return tied[i] != abbreviation || x.searchGroup(first+i, rest, ts) < (first+i+1)*groupItems
+		})
+	}
+	return x.searchGroup(group, rest, ts)
+}
+
+// searchGroup is search among one group's items, for a suffix. Like pick, it spells out none.
+func (x *index) searchGroup(group int, suffix []byte, ts uint64) int {
+	i, end := group*groupItems, min((group+1)*groupItems, x.count)
+	if i == end {
+		return end
+	}
+	for it, matched := x.beforeGroup(group), 0; i < end; i++ {
+		x.advance(&it)
+		if it.shared > matched {
+			continue
+		}
+		wanted := suffix[it.shared:]
+		n := entry.Shared(it.own, wanted)
+		if matched = it.shared + n; n < len(it.own) && (n == len(wanted) || it.own[n] > wanted[n]) || n == len(wanted) && it.timestamp <= ts {
+			break
 		}
 	}
-	if low == len(x.items) || x.items[low].abbreviation != abbreviation {
-		return low
-	}
-	return low + sort.Search(len(x.items)-low, func(i int) bool {
-		if i += low; x.items[i].abbreviation != abbreviation {
-			return true
-		}
-		order := bytes.Compare(x.suffix(i), rest)
-		return order > 0 || order == 0 && x.timestamps[i] <= ts
-	})
+	return i
 }

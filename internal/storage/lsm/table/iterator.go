@@ -139,7 +139,7 @@ func (it *Iterator) Prev() []byte {
 			if opened := it.openPage(s); !opened {
 				return nil
 			}
-			s.inPage = len(s.page.items) - 1
+			s.inPage = s.page.count - 1
 		}
 		if s.page.compare(s.inPage, it.bounds.Start) < 0 || !it.enter(s) {
 			return nil
@@ -195,7 +195,7 @@ func (it *Iterator) arrive() []byte {
 func (it *Iterator) wants(ts uint64) bool { return it.Above == 0 || ts > it.Above }
 
 func (it *Iterator) wantsItem(x *index, i int) bool {
-	return it.Above == 0 || x.timestamps[i] > it.Above
+	return it.Above == 0 || x.item(i).timestamp > it.Above
 }
 
 // seek moves a stream to the first entry that is not before the key and timestamp.
@@ -218,7 +218,7 @@ func (it *Iterator) locate(s *stream, key []byte, ts uint64) bool {
 			s.top = &r.history
 		}
 	}
-	if s.inTop = s.top.search(key, ts); s.inTop == len(s.top.items) || !it.openPage(s) {
+	if s.inTop = s.top.search(key, ts); s.inTop == s.top.count || !it.openPage(s) {
 		return false
 	}
 	s.inPage = s.page.search(key, ts)
@@ -228,12 +228,12 @@ func (it *Iterator) locate(s *stream, key []byte, ts uint64) bool {
 // enterForward enters the first block from the current stream's place on that may have a wanted key.
 func (it *Iterator) enterForward() bool {
 	s := &it.current
-	for s.entered = false; s.inTop < len(s.top.items); s.inTop, s.inPage = s.inTop+1, 0 {
+	for s.entered = false; s.inTop < s.top.count; s.inTop, s.inPage = s.inTop+1, 0 {
 		if it.wantsItem(s.top, s.inTop) {
 			if !it.openPage(s) {
 				return false
 			}
-			for ; s.inPage < len(s.page.items); s.inPage++ {
+			for ; s.inPage < s.page.count; s.inPage++ {
 				if it.wantsItem(s.page, s.inPage) {
 					return it.enter(s)
 				}

@@ -35,14 +35,14 @@ func (t *Table) blockAt(offset int64) (extent, error) {
 	}
 	for _, top := range []*index{&r.current, &r.history} {
 		i := top.endingAfter(offset)
-		if i == len(top.items) {
+		if i == top.count {
 			continue
 		}
 		page, err := t.loadPage(top, i, false, false)
 		if err != nil {
 			return extent{}, err
 		}
-		if i = page.endingAfter(offset); i < len(page.items) && page.extent(i).offset <= offset {
+		if i = page.endingAfter(offset); i < page.count && page.extent(i).offset <= offset {
 			return page.extent(i), nil
 		}
 	}
@@ -50,5 +50,5 @@ func (t *Table) blockAt(offset int64) (extent, error) {
 }
 
 func (x *index) endingAfter(offset int64) int {
-	return sort.Search(len(x.items), func(i int) bool { return x.extent(i).end() > offset })
+	return sort.Search(x.count, func(i int) bool { return x.extent(i).end() > offset })
 }

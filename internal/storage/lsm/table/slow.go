@@ -68,14 +68,10 @@ func (d *SlowDisk) readCached(t *Table, offset int64, try func() bool) (read boo
 	if d == nil {
 		return try()
 	}
-	tried := false
 	left := d.left(transfer{t, offset}, func() bool {
-		read, tried = try(), true
+		read = try()
 		return read
 	})
-	if !tried {
-		t.cache.direct.start() // as a second try would
-	}
 	return read || left <= 0 && try()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallowmere/waybill/internal/base/prefetch"
 	"github.com/tallowmere/waybill/internal/storage/lsm/entry"
 )
 
@@ -99,7 +100,7 @@ func (t *Table) readTop(top *index, at Location) error {
 		return nil
 	}
 	err := t.readIndex(top, at.before(t.DataBytes), false)
-	top.pages = make([]slot[index], len(top.items))
+	top.pages = make([]slot[index], top.count)
 	return err
 }
 
@@ -152,7 +153,8 @@ func (t *Table) TouchIndex(key []byte) byte {
 	if r := t.root.Load(); r != nil {
 		if i := r.current.search(key, entry.Latest); i < len(r.current.pages) {
 			if page := r.current.pages[i].page.Load(); page != nil {
-				return byte(len(page.prefix)) + page.shortPrefix[0] + byte(page.shortSummary[0]+page.shortSummary[8]+page.shortSummary[15])
+				prefetch.Shared(page)
+				return byte(page.starts[0])
 			}
 		}
 	}
@@ -183,7 +185,7 @@ func (t *Table) Offset(key []byte) (int64, error) {
 		return 0, err
 	}
 	i := r.current.search(key, entry.Latest)
-	if i == len(r.current.items) {
+	if i == r.current.count {
 		return t.DataBytes, nil
 	}
 	page, err := t.loadPage(&r.current, i, true, false)

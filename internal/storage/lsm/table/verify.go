@@ -62,8 +62,8 @@ func (v *verifier) index(at extent, keys span.Span, levels int) {
 	if noted := v.failed(err, keys); noted {
 		return
 	}
-	for i := 0; i < len(x.items) && v.err == nil; i++ {
-		last := slices.Concat(x.prefix, x.suffix(i))
+	for i := 0; i < x.count && v.err == nil; i++ {
+		last := slices.Concat(x.prefix, x.suffix(nil, i))
 		keys.End = span.Next(last)
 		switch {
 		case !keys.Overlaps(v.within):

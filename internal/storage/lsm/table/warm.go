@@ -14,7 +14,7 @@ func (t *Table) IndexShare() (float64, error) {
 		return 0, err
 	}
 	var bytes int
-	for i := range r.current.items {
+	for i := range r.current.count {
 		bytes += r.current.extent(i).length
 	}
 	return float64(bytes) / float64(t.DataBytes), nil
@@ -51,10 +51,10 @@ func (t *Table) WarmIndex(ctx context.Context, within span.Span) error {
 		return err
 	}
 	top := &r.current
-	last := min(top.search(within.End, entry.Latest), len(top.items)-1)
+	last := min(top.search(within.End, entry.Latest), top.count-1)
 	for i := top.search(within.Start, entry.Latest); i <= last && ctx.Err() == nil; i++ {
-		// A page takes up to some three times as much in memory.
-		if !t.cache.hasRoom(3 * int64(top.extent(i).length)) {
+		// A page takes up to twice as much in memory.
+		if !t.cache.hasRoom(2 * int64(top.extent(i).length)) {
 			break
 		}
 		if _, err := t.loadPage(top, i, true, false); err != nil {

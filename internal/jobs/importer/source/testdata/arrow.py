@@ -25,3 +25,8 @@ pq.write_table(types, "arrow.parquet")
 pq.write_table(types.select(["id", "tags"]), "arrow_v2_structs.parquet", data_page_version="2.0", use_dictionary=False)
 pq.write_table(types.drop_columns("tags"), "arrow_v2.parquet", data_page_version="2.0", compression="zstd", use_dictionary=False, row_group_size=1, write_page_checksum=True)
 pq.write_table(types, "arrow_spark.parquet", use_deprecated_int96_timestamps=True, use_compliant_nested_type=False, compression="gzip")
+
+# Several pages, whose levels have runs of both kinds, and whose true counts of nulls take more bytes than Arrow's.
+legs = [None if 100 <= i < 300 else [None, [], [None, {"km": None}], [{"km": i}]][i % 4] for i in range(500)]
+long = pa.table({"id": range(500), "legs": pa.array(legs, pa.list_(pa.struct([("km", pa.int16())])))})
+pq.write_table(long, "arrow_v2_pages.parquet", data_page_version="2.0", use_dictionary=False, data_page_size=1, write_batch_size=200, write_page_checksum=True)

@@ -74,7 +74,7 @@ public final class Client extends Reader implements AutoCloseable {
       return this;
     }
 
-    /** Sets how long a node may be silent before its calls go to another. Each later one gets longer. */
+    /** Sets how long a node may be silent before its calls go to another, or a fifth of that while another answers. Each later one gets longer. */
     public Builder nodeTimeout(Duration limit) {
       nodeTimeout = Deadline.checked(limit);
       return this;

@@ -44,6 +44,8 @@ final class Connection extends ClientCall.Listener<Answers> {
   private static final int CALL_ROWS = 1 << 20;
   /** A node speaks twice a second, so after this long it has missed two beats. */
   private static final long QUIET = TimeUnit.SECONDS.toNanos(1);
+  /** While another node speaks, a silent one keeps its calls for only this part of the node timeout. */
+  private static final int PART_IF_ALONE = 5;
   /** How long a node that has failed a call comes after those that have not. */
   private static final long GRUDGE = TimeUnit.SECONDS.toNanos(10);
   private static final Metadata.Key<String> BEATS = Metadata.Key.of("waybill-beats", Metadata.ASCII_STRING_MARSHALLER);
@@ -132,6 +134,11 @@ final class Connection extends ClientCall.Listener<Answers> {
     return quiet < QUIET && !beat.getCutOff() && !ended.isDone();
   }
 
+  /** Says that the node has missed no beat. One that fell silent together with an unfit one has. */
+  boolean speaks() {
+    return quiet < QUIET / 2;
+  }
+
   boolean trusted() {
     return fit() && !outrun() && System.nanoTime() - letDown >= GRUDGE;
   }
@@ -155,9 +162,10 @@ final class Connection extends ClientCall.Listener<Answers> {
   }
 
   /** Runs on the sender's thread. Time is counted and not read off a clock, so that a program which was itself paused does not blame its nodes. */
-  void judge(long passed, long nodeTimeout, boolean anotherIsFit) {
+  void judge(long passed, long nodeTimeout, boolean anotherIsFit, boolean anotherSpeaks) {
     quiet += passed;
-    if (quiet > Math.max(nodeTimeout, QUIET) && pending.values().stream().allMatch(sent -> quiet > sent.patience())) {
+    long allowed = anotherSpeaks && !pending.isEmpty() ? nodeTimeout / PART_IF_ALONE : nodeTimeout;
+    if (quiet > Math.max(allowed, QUIET) && pending.values().stream().allMatch(sent -> quiet > sent.patience() - nodeTimeout + allowed)) {
       close(WaybillException.noAnswer(address + " is silent"));
     } else if (beat.getCutOff() && anotherIsFit && !pending.isEmpty()) {
       close(WaybillException.noAnswer(address + " is cut off from its cluster"));

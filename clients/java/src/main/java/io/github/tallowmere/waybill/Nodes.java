@@ -62,8 +62,9 @@ final class Nodes {
 
   private void tend() {
     if (!closed) {
-      boolean oneIsFit = connections().stream().anyMatch(c -> c.fit() && c.cluster.equals(cluster));
-      connections().forEach(c -> c.judge(TICK_NANOS, nodeTimeout.toNanos(), oneIsFit));
+      List<Connection> fit = connections().stream().filter(c -> c.fit() && c.cluster.equals(cluster)).toList();
+      boolean oneSpeaks = fit.stream().anyMatch(Connection::speaks);
+      connections().forEach(c -> c.judge(TICK_NANOS, nodeTimeout.toNanos(), !fit.isEmpty(), oneSpeaks));
       endpoints.forEach(endpoint -> endpoint.tend(cluster, sender, this::leaveLostNodes));
     }
     if (closed) {
