@@ -654,8 +654,10 @@ type ImportCheckpoint struct {
 	// The inputs had no rows, so nothing was reserved.
 	Empty bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
 	// Until then, the keys whose rows are ingested, and their counts.
-	Done          []*Span           `protobuf:"bytes,5,rep,name=done,proto3" json:"done,omitempty"`
-	SoFar         *api.ImportResult `protobuf:"bytes,6,opt,name=so_far,json=soFar,proto3" json:"so_far,omitempty"`
+	Done  []*Span           `protobuf:"bytes,5,rep,name=done,proto3" json:"done,omitempty"`
+	SoFar *api.ImportResult `protobuf:"bytes,6,opt,name=so_far,json=soFar,proto3" json:"so_far,omitempty"`
+	// The rows that are done lack their index entries, which have partitions of their own. Set only with protocol.EntriesApart.
+	EntriesApart  bool `protobuf:"varint,7,opt,name=entries_apart,json=entriesApart,proto3" json:"entries_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *ImportCheckpoint) GetSoFar() *api.ImportResult {
 		return x.SoFar
 	}
 	return nil
+}
+
+func (x *ImportCheckpoint) GetEntriesApart() bool {
+	if x != nil {
+		return x.EntriesApart
+	}
+	return false
 }
 
 // The lowest and highest IDs of the jobs that have been retired. No job can begin under one between them.
@@ -1088,14 +1097,15 @@ const file_api_wire_job_proto_rawDesc = "" +
 	"\x05_rows\"^\n" +
 	"\rImportCommits\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
-	"\aimports\x18\x02 \x03(\v2\x19.waybill.wire.ImportEntryR\aimports\"\xef\x01\n" +
+	"\aimports\x18\x02 \x03(\v2\x19.waybill.wire.ImportEntryR\aimports\"\x94\x02\n" +
 	"\x10ImportCheckpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x124\n" +
 	"\bingested\x18\x03 \x01(\v2\x18.waybill.v1.ImportResultR\bingested\x12\x14\n" +
 	"\x05empty\x18\x04 \x01(\bR\x05empty\x12&\n" +
 	"\x04done\x18\x05 \x03(\v2\x12.waybill.wire.SpanR\x04done\x12/\n" +
-	"\x06so_far\x18\x06 \x01(\v2\x18.waybill.v1.ImportResultR\x05soFar\"Q\n" +
+	"\x06so_far\x18\x06 \x01(\v2\x18.waybill.v1.ImportResultR\x05soFar\x12#\n" +
+	"\rentries_apart\x18\a \x01(\bR\fentriesApart\"Q\n" +
 	"\vRetiredJobs\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x06R\x05first\x12\x12\n" +

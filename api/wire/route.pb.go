@@ -148,7 +148,7 @@ type ResponseBatch struct {
 	GivenUp uint32 `protobuf:"varint,30,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The node's run, in a stream's first batch that has one and whenever it has changed.
 	Run uint64 `protobuf:"fixed64,31,opt,name=run,proto3" json:"run,omitempty"`
-	// In a stream's first batch: the node heeds Request.run. One before protocol 7 does not.
+	// In a stream's first batch: the node heeds Request.run. One before protocol 8 does not.
 	ChecksRuns bool `protobuf:"varint,32,opt,name=checks_runs,json=checksRuns,proto3" json:"checks_runs,omitempty"`
 	// Answers to plain gets, which may get a Response instead: the id, the read's timestamp and the
 	// version's, little-endian in 8 bytes each, a byte that is 1 for a deletion, and then the value.

@@ -14,7 +14,7 @@ import (
 
 // Each program has a follower that runs all the while, and a consumer that resumes in each mixture of nodes.
 func TestFeedsGoOnThroughAnUpgradeFromReleasedProgram(t *testing.T) {
-	current, old, dir := binary, buildReleased(t, lastRelease), t.TempDir()
+	current, old, dir := binary, buildReleased(t, fifthRelease), t.TempDir()
 	addresses := lowAddresses(t, 3)
 	list := strings.Join(addresses, ",")
 	run := func(program string, args ...string) *process {

@@ -18,7 +18,7 @@ import (
 // P9: a write rests on the upgraded node and on a disk that is then put back. The third node was paused, and must not vouch for that disk.
 func TestOldDiskBesideTwoReleasedNodesLosesNoWrite(t *testing.T) {
 	const oldDisk, upgraded, paused = 0, 1, 2
-	released, dir, addresses := buildReleased(t, lastRelease), t.TempDir(), lowAddresses(t, 3)
+	released, dir, addresses := buildReleased(t, fifthRelease), t.TempDir(), lowAddresses(t, 3)
 	store := func(i int) string { return filepath.Join(dir, addresses[i]) }
 	node := func(program string, i int) *process {
 		return startProgram(t, program, "start", "--store", store(i), "--listen", addresses[i], "--join", strings.Join(addresses, ","))

@@ -55,9 +55,15 @@ func requireEveryIncrement(t *testing.T, feed *process, total int64) {
 // The steps are those of docs/tasks/upgrade.md: a node at a time to this release, back, and forth again for good. In each mixture of programs
 // the cluster takes both programs' transactions and imports, adds to the last release's chains by hand and on its schedule, and feeds both programs' consumers.
 func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
+	for release, version := range map[string]uint32{fifthRelease: protocol.V6, lastRelease: protocol.V7} {
+		t.Run(release, func(t *testing.T) { upgradeANodeAtATime(t, release, version) })
+	}
+}
+
+func upgradeANodeAtATime(t *testing.T, release string, version uint32) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()
-	c, current, old := newMixedCluster(t), binary, buildReleased(t, lastRelease)
+	c, current, old := newMixedCluster(t), binary, buildReleased(t, release)
 	rowsOf := func(key string) string {
 		file := filepath.Join(c.dir, "rows.csv")
 		require.NoError(t, os.WriteFile(file, []byte("key,value\n"+key+",v\n"), 0o600))
@@ -72,12 +78,12 @@ func TestRollingUpgradeFromReleasedProgram(t *testing.T) {
 	url, scheduled := "s3://backups/ledger?endpoint="+endpoint, "s3://backups/scheduled?endpoint="+endpoint
 	nodes := c.nodes(old)
 	c.output(old, "init")
-	awaitClusterVersion(t, c.store(0), protocol.Oldest)
+	awaitClusterVersion(t, c.store(0), version)
 	db, err := waybill.Open(ctx, c.addresses[:3])
 	require.NoError(t, err)
 	defer db.Close()
 	require.NoError(t, openAccounts(ctx, db))
-	c.output(current, "range", "list", "--unavailable") // The old nodes refuse a field of this call.
+	c.output(current, "range", "list", "--unavailable") // Nodes of protocol 6 refuse a field of this call.
 	kept, aborted := hold("import/kept"), hold("import/aborted")
 	c.output(old, "backup", "create", scheduled)
 	c.output(old, "backup", "schedule", "set", scheduled, "--every", "1s", "--full-every", "168h")

@@ -24,7 +24,10 @@ import (
 )
 
 // The commits of the releases.
-const firstRelease, secondRelease, thirdRelease, fourthRelease, lastRelease = "e96c8f4", "6de72b7", "72cf4eef", "c0f6c2cb", protocol.LastRelease
+const (
+	firstRelease, secondRelease, thirdRelease, fourthRelease = "e96c8f4", "6de72b7", "72cf4eef", "c0f6c2cb"
+	fifthRelease, lastRelease                                = protocol.OldestRelease, protocol.LastRelease
+)
 
 // builds has a function for each release that builds it once, for all the tests that want it.
 var builds sync.Map
@@ -179,7 +182,7 @@ func TestUpgradeFromOlderReleasedProgramsByAWholeStop(t *testing.T) {
 
 // U3: the third node is off, and may come back with the older program, which the second would still work beside.
 func TestUnfinishedUpgradeToTheLastReleasedProgramTakesAWholeStop(t *testing.T) {
-	c, older, last := newMixedCluster(t), buildReleased(t, fourthRelease), buildReleased(t, lastRelease)
+	c, older, last := newMixedCluster(t), buildReleased(t, fourthRelease), buildReleased(t, fifthRelease)
 	nodes := []*process{c.node(last, 0), c.node(last, 1), c.node(older, 2)}
 	startProgram(t, older, "init", "--endpoints", c.addresses[2]).requireExit(0)
 	c.output(last, "put", "k", "old")

@@ -2,3 +2,6 @@ package protocol
 
 // Indexes lets ranges keep indexes. An earlier node would write rows without their entries, and delete all entries at its start.
 const Indexes Feature = V7
+
+// EntriesApart lets an import sort its index entries in partitions of their own. An earlier node would take those for rows.
+const EntriesApart Feature = V8

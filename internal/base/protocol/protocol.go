@@ -24,20 +24,25 @@ const (
 	V5 = 5
 	// V6, of release 7f87533c, adds eras, forfeits, known starts and signed markers of expiry.
 	V6 = 6
-	// V7 adds each Feature of this package.
+	// V7, of release 901ef8be, adds fences, indexes, hedged reads, permits, five voters and backup format 5.
 	V7 = 7
+	// V8 adds each Feature that names it.
+	V8 = 8
 )
 
-// The versions that this program speaks. Nodes work beside those of the last release only. Clients are built into
+// The versions that this program speaks. Nodes work beside those of the last two releases only. Clients are built into
 // their users' programs, and so are served for longer.
 const (
 	OldestClient = V3
 	Oldest       = V6
-	Newest       = V7
+	Newest       = V8
 )
 
-// LastRelease is the only one from which a cluster is upgraded a node at a time.
-const LastRelease = "7f87533c"
+// The releases from which a cluster is upgraded a node at a time.
+const (
+	OldestRelease = "7f87533c"
+	LastRelease   = "901ef8be"
+)
 
 // Versions is a range of versions, with both its ends.
 type Versions struct {

@@ -16,9 +16,10 @@ import (
 
 // The entries of one partition's rows lie all over their index. If each partition staged its own, every replica would have to
 // merge them. So the nodes keep them in run sets, and once all rows are in, the entries are cut into partitions of their own.
+// Until the cluster has protocol.EntriesApart, each partition does stage its own.
 
 func (t *task) learnIndexes(ctx context.Context) (err error) {
-	if !t.spec.DryRun {
+	if t.saved.EntriesApart {
 		t.indexes, err = t.cfg.Protocol.IndexesOf(ctx, t.job.ID())
 	}
 	return err

@@ -137,7 +137,9 @@ func each[T any](receive func() (T, error), take func(T) error) error {
 func (p *partition) ingest(ctx context.Context, result *api.ImportResult) error {
 	w := p.cfg.Protocol.NewWriter(ctx, p.Job, nil)
 	w.Author = []byte(p.Author)
-	w.LeaveEntries(p.Indexes)
+	if len(p.Indexes) > 0 {
+		w.LeaveEntries(p.Indexes)
+	}
 	err := p.distinct(result, func(row *extsort.Row) error {
 		if err := p.entries.add(row); err != nil {
 			return err

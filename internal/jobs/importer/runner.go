@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
@@ -272,6 +273,9 @@ func (t *task) begin(ctx context.Context, have *inventory) error {
 		return nil
 	}
 	t.job.Report(api.PhaseIngesting, 0, have.rows, "rows")
+	// This is saved since the job may pass to a node that has yet to hear of the cluster's version.
+	has := t.cfg.Protocol.Has
+	t.saved.EntriesApart = has == nil || has(protocol.EntriesApart)
 	if err := t.save(ctx, t.saved); err != nil {
 		return err
 	}

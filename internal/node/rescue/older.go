@@ -61,7 +61,7 @@ func (p *Plan) CheckOlderCommits() error {
 		if c.From != nil && c.Span.Overlaps(keys.Txns) && c.From.Floor < until {
 			return refuse("the cluster has lately run a release before %s, so nothing tells whether commits under callers' own IDs have lost "+
 				"their outcomes, and repeats could apply twice: add --allow-repeats if no caller will repeat an ID from before the loss, "+
-				"or restore a backup into a new cluster", protocol.LastRelease)
+				"or restore a backup into a new cluster", protocol.OldestRelease)
 		}
 	}
 	return nil

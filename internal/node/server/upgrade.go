@@ -45,7 +45,7 @@ func (n *Node) upgrade(identity *wire.Identity) error {
 	for _, s := range n.cfg.list().Identify(n.ctx, n.contacts()) {
 		if err := n.checkBeside(s, identity.Cluster, version); err != nil {
 			return api.Errorf(api.Code_REFUSED, "%v. Stop every node before starting this release on any, or first bring them all to "+
-				"release %s; the store is unchanged", err, protocol.LastRelease)
+				"release %s; the store is unchanged", err, protocol.OldestRelease)
 		}
 	}
 	if version < protocol.V6 && len(saved.Members) > 0 {

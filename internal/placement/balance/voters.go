@@ -27,16 +27,19 @@ func VotersOf(p *wire.Policy, zones []string, unasked bool) Voters {
 	case len(zones) < MostReplicas:
 	case len(five) > 0:
 		return Voters{append(five, span.Span{Start: keys.All.Start, End: keys.Users.Start})}
-	case unasked && fitApart(zones) && protocol.FiveVoters.In(p.GetClusterVersion()):
+	case unasked && fitApart(zones, p.GetClusterVersion()):
 		return Voters{span.Set{keys.Systems, keys.Txns}}
 	}
 	return Voters{}
 }
 
-// fitApart reports whether no two of five voters need share a zone.
-func fitApart(zones []string) bool {
+// fitApart reports whether no two of five voters need share a zone, and all nodes of a cluster of that version agree on it.
+func fitApart(zones []string, version uint32) bool {
 	named := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(zones))), func(zone string) bool { return zone == "" })
-	return len(named) == 0 || len(named) >= MostReplicas
+	if len(named) == 0 {
+		return protocol.FiveVotersWithoutZones.In(version)
+	}
+	return len(named) >= MostReplicas && protocol.FiveVoters.In(version)
 }
 
 // Of returns the number for a range. One key that is to have five is enough.

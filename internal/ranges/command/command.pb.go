@@ -163,7 +163,7 @@ type State struct {
 	// Any write up to this time may be missing, because the range was recovered or its disks were put back.
 	LostUntil uint64 `protobuf:"fixed64,30,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	// In key order, the keys whose own such time is earlier, because they were in another range then. Set only with
-	// protocol.RunningRecovery.
+	// protocol.SparedKeys.
 	Spared []*Spared `protobuf:"bytes,76,rep,name=spared,proto3" json:"spared,omitempty"`
 	// Transactions up to this time may have their outcomes only in the cluster that the rows came from, by a restore or
 	// a takeover. No version is missing. Before protocol 5, this time was put in lost_until.

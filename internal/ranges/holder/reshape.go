@@ -114,7 +114,7 @@ func (h *reshaper) readyFor(c *Call, cmd *command.Command) verdict {
 		if v := h.adopt(cmd.Timestamp); v.stops() {
 			return v
 		}
-		if h.env.Has != nil && !h.env.Has(protocol.RunningRecovery) { // An earlier release would keep them through a later loss.
+		if h.env.Has != nil && !h.env.Has(protocol.SparedKeys) {
 			cmd.State.Spared = nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/ranges/consensus"
 	"github.com/tallowmere/waybill/internal/ranges/lease"
 )
@@ -111,7 +112,9 @@ func (r *Replica) send(m *wire.RangeMessage) {
 	}
 	if consensus.IsPoll(m) {
 		r.ousting.mark(m)
-		r.election.tellOfOrder(m)
+		if r.env.Has == nil || r.env.Has(protocol.PollsNameOrders) {
+			r.election.tellOfOrder(m)
+		}
 	}
 	m.Awaited = r.lead != nil && r.lead.stall.awaits(m)
 	r.mail = r.address(r.mail, m)
