@@ -154,7 +154,7 @@ var importBugs = []bug{
 	},
 	{
 		"I10", "a scan goes on from the next stored key after a page that its client has cut",
-		[]edit{{"internal/client/kv/scan.go", "if c.long || len(resp.Rows) != shortRows {", "if true {"}},
+		[]edit{{"internal/client/kv/scan.go", "if c.long || len(resp.Rows) != c.mostRows() {", "if true {"}},
 		restoreTests, "TestScanWhosePageIsCutJustBeforeARestore",
 	},
 	{

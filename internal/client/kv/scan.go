@@ -23,9 +23,12 @@ const shortPages, shortRows = 4, 1000
 type ScanOptions struct {
 	// At is the snapshot's timestamp. A transaction's scans ignore it.
 	At hlc.Timestamp
-	// Limit, unless zero, is the most rows to return.
-	Limit   int
-	Reverse bool
+	// Limit, unless zero, is the most rows that the scan's caller wants in all. A scan of the present takes a time that is
+	// fresh only as far as those rows reach, so a caller that will read on must use PageRows instead.
+	Limit int
+	// PageRows, unless zero, is the most rows of one page. The page after such a full one is not read ahead.
+	PageRows int
+	Reverse  bool
 	// FreshRange makes the timestamp of a scan of the present fresh for all of its first range, as in ReadFor.
 	FreshRange bool
 	// Begun says that the scan goes on with an earlier one, and so is not new work.
@@ -48,6 +51,10 @@ type Page struct {
 	At   hlc.Timestamp
 	// LongToCome says that the scan's next page is bulk work.
 	LongToCome bool
+	// Last says that the scan has no further page.
+	Last bool
+	// Old says that a follower has chosen At, which may be out of the history. Such a page is the whole scan, and cannot be read again.
+	Old bool
 	// counted is for countUpTo.
 	counted uint64
 }
@@ -84,7 +91,7 @@ func (db *DB) Pages(ctx context.Context, s span.Span, o ScanOptions) iter.Seq2[P
 				at, err = db.readNothing(ctx, s.Start, o.At)
 				return err
 			})
-			yield(Page{At: at}, err)
+			yield(Page{At: at, Last: true}, err)
 			return
 		}
 		db.yieldPages(ctx, c, o.At, yield)
@@ -107,15 +114,23 @@ func (db *DB) yieldPages(ctx context.Context, c cursor, at hlc.Timestamp, yield 
 			yield(Page{}, err)
 			return
 		}
+		old := at == 0 && resp.Hedged
 		at = cmp.Or(at, resp.Timestamp)
 		c.pass(resp)
 		c.left -= len(resp.Rows)
-		page := Page{Rows: resp.Rows, At: at, LongToCome: c.long && !c.done(), counted: resp.Counted}
-		if c.done() {
+		page := Page{Rows: resp.Rows, At: at, LongToCome: c.long && !c.done(), Last: c.done(), Old: old, counted: resp.Counted}
+		switch {
+		case page.Last:
 			yield(page, nil)
 			return
+		case c.hasPageRows(resp):
+			if !yield(page, nil) {
+				return
+			}
+			resp, err = db.page(ctx, c.request(at, 0))
+		default:
+			resp, err = db.pageDuring(ctx, c.request(at, 0), func() bool { more = yield(page, nil); return more })
 		}
-		resp, err = db.pageDuring(ctx, c.request(at, 0), func() bool { more = yield(page, nil); return more })
 	}
 }
 
@@ -140,12 +155,12 @@ func (db *DB) pageDuring(ctx context.Context, req *wire.Request, work func() boo
 // the whole of the scan, since rows that have been yielded cannot be taken back.
 func (db *DB) snapshotPage(ctx context.Context, c *cursor, at hlc.Timestamp) (*wire.Response, error) {
 	resp, err := db.page(ctx, c.request(at, 0))
-	// A follower takes a short page's limit for the scan's. Its time may be out of the history, so no page goes on from it.
-	if err == nil && at == 0 && resp.Hedged && len(resp.Rows) == shortRows && c.left > shortRows {
+	// A follower cannot tell a page's limit from the scan's. Its time may be of any age, so no page goes on from it.
+	if err == nil && at == 0 && resp.Hedged && !c.endsWith(resp) {
 		c.anyTime = false
 		resp, err = db.page(ctx, c.request(0, 0))
 	}
-	if err != nil || at != 0 || len(resp.Resume) == 0 || len(resp.Rows) >= c.left || c.upTo(resp.Bound).Equal(c.rest) {
+	if err != nil || at != 0 || c.endsWith(resp) || c.upTo(resp.Bound).Equal(c.rest) {
 		return resp, err
 	}
 	if at, err = db.observe(ctx, c.begun, c.rest); err != nil {
@@ -167,12 +182,13 @@ type cursor struct {
 	pages   int // those passed
 	reverse bool
 	// These are those of ScanOptions.
+	pageRows                                              int
 	freshRange, begun, long, keysOnly, ofPresent, anyTime bool
 	countUpTo                                             hlc.Timestamp
 }
 
 func newCursor(s span.Span, o ScanOptions) (cursor, error) {
-	c := cursor{rest: s, left: o.Limit, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun, keysOnly: o.KeysOnly, countUpTo: o.countUpTo}
+	c := cursor{rest: s, left: o.Limit, pageRows: o.PageRows, reverse: o.Reverse, freshRange: o.FreshRange, begun: o.Begun, keysOnly: o.KeysOnly, countUpTo: o.countUpTo}
 	c.ofPresent, c.anyTime, c.long = o.OfPresent || o.At == 0, o.AnyTime, o.Long
 	if o.Limit < 0 {
 		return c, api.Errorf(api.Code_INVALID, "a scan's limit of %d is negative", o.Limit)
@@ -185,12 +201,30 @@ func newCursor(s span.Span, o ScanOptions) (cursor, error) {
 
 func (c *cursor) done() bool { return c.left <= 0 || c.rest.Empty() }
 
+// endsWith reports whether the next page is the scan's last.
+func (c *cursor) endsWith(resp *wire.Response) bool {
+	return len(resp.Rows) >= c.left || len(c.resumeAfter(resp)) == 0
+}
+
+// mostRows returns the most rows of the next page, if the scan wants so many.
+func (c *cursor) mostRows() int {
+	most := cmp.Or(c.pageRows, math.MaxInt)
+	if c.long {
+		return most
+	}
+	return min(most, shortRows)
+}
+
+// hasPageRows reports whether a page is as large as the scan's caller allows.
+func (c *cursor) hasPageRows(resp *wire.Response) bool {
+	return c.pageRows > 0 && len(resp.Rows) == c.pageRows
+}
+
 func (c *cursor) request(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	scan := &wire.Scan{Timestamp: at, UncertainUntil: uncertainUntil, Reverse: c.reverse, KeysOnly: c.keysOnly, CountUpTo: c.countUpTo, OfPresent: c.ofPresent && at != 0}
-	if scan.Long = c.long; !c.long {
-		scan.Limit = uint32(min(c.left, shortRows))
-	} else if c.left < math.MaxInt32 {
-		scan.Limit = uint32(c.left)
+	scan.Long = c.long
+	if limit := min(c.left, c.mostRows()); limit < math.MaxInt32 {
+		scan.Limit = uint32(limit)
 	}
 	return &wire.Request{Key: c.rest.Start, End: c.rest.End, Scan: scan, FreshRange: c.freshRange && at == 0, Begun: c.begun, AnyTime: c.anyTime}
 }
@@ -207,7 +241,8 @@ func (c *cursor) upTo(bound []byte) span.Span {
 func (c *cursor) pass(resp *wire.Response) span.Span {
 	covered, resume := c.rest, c.resumeAfter(resp)
 	c.pages++
-	c.begun, c.long = true, c.long || c.pages >= shortPages || !bytes.Equal(resume, resp.Bound)
+	full := !bytes.Equal(resume, resp.Bound) && !c.hasPageRows(resp)
+	c.begun, c.long = true, c.long || c.pages >= shortPages || full
 	switch {
 	case len(resume) == 0:
 		c.rest.Start = c.rest.End
@@ -222,10 +257,10 @@ func (c *cursor) pass(resp *wire.Response) span.Span {
 // resumeAfter returns where the scan goes on. A short page that has reached its limit says nothing beyond its last row,
 // where a restore may be bringing rows (I10).
 func (c *cursor) resumeAfter(resp *wire.Response) []byte {
-	if c.long || len(resp.Rows) != shortRows {
+	if c.long || len(resp.Rows) != c.mostRows() {
 		return resp.Resume
 	}
-	last := resp.Rows[shortRows-1].Key
+	last := resp.Rows[len(resp.Rows)-1].Key
 	if c.reverse {
 		return bytes.Clone(last) // The caller may change the row.
 	}

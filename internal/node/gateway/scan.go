@@ -26,6 +26,8 @@ const (
 	heldCopies = 2
 	// A caller who has not taken a message in slowAfter loses the rest of its page, which is read again later.
 	slowAfter = 100 * time.Millisecond
+	// Its next page has pageGrowth times the rows of that message, and each full page that it takes makes them as much larger.
+	pageGrowth = 4
 	// A scan keeps the room of its next message only so long while it waits for a page's, which others may hold while they wait for that room.
 	keepRoom = 2 * time.Second
 )
@@ -39,13 +41,11 @@ var (
 type scan struct {
 	*service
 	rest    span.Span
-	options kv.ScanOptions // whose limit counts down
+	options kv.ScanOptions // whose limit counts down, and whose pages are small after its caller has been slow
 	pin     *route.Pin
 	// answered says that a message has been sent.
 	answered, done bool
-	// stride, unless zero, is the most rows to read at a time for a caller who has been slow.
-	stride int
-	pulse  pulse
+	pulse          pulse
 
 	send func(*api.ScanResponse) error
 	// room is that of the message under way. The scan is held up by one that is not yet sent, or else by one that lacks so many bytes.
@@ -107,8 +107,8 @@ func (sc *scan) await(ctx context.Context) (err error) {
 	return err
 }
 
-// offer sends a message, and reports whether it had room and the caller took it at once.
-func (sc *scan) offer(ctx context.Context, resp *api.ScanResponse, bytes int) (taken bool, _ error) {
+// offer sends a message, which may be the scan's last, and reports whether it had room and the caller took it at once.
+func (sc *scan) offer(ctx context.Context, resp *api.ScanResponse, bytes int, last bool) (taken bool, _ error) {
 	if sc.options.Long {
 		defer sc.scans.take(ctx)()
 	}
@@ -118,6 +118,7 @@ func (sc *scan) offer(ctx context.Context, resp *api.ScanResponse, bytes int) (t
 	}
 	sc.room.Send(bytes)
 	sc.pass(resp)
+	sc.done = sc.done || last
 	sent := make(chan error, 1)
 	go func() { sent <- sc.send(resp) }()
 	select {
@@ -141,33 +142,31 @@ func (sc *scan) sendPages(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options, read := sc.options, 0
-	strided := sc.stride > 0 && (options.Limit == 0 || sc.stride < options.Limit)
-	if strided {
-		options.Limit, sc.stride = sc.stride, min(4*sc.stride, 1<<30)
-	}
-	for page, err := range sc.db.Pages(ctx, sc.rest, options) {
+	for page, err := range sc.db.Pages(ctx, sc.rest, sc.options) {
 		if err != nil {
 			return err
 		}
 		sc.options.Long = page.LongToCome || sc.options.Long
 		for rows, more := page.Rows, sc.pulse.sends(sc.answered && len(page.Rows) == 0); more; more = len(rows) > 0 {
-			resp, size := oneMessage(rows)
+			resp, size := oneMessage(rows, page.Old)
 			rows, resp.ReadTimestamp, resp.Stamp = rows[len(resp.Rows):], page.At, sc.db.Router().Stamp(sc.pin.Run())
-			if taken, err := sc.offer(ctx, resp, heldCopies*size); !taken {
-				sc.stride = 4 * max(len(resp.Rows), 1)
+			if taken, err := sc.offer(ctx, resp, heldCopies*size, page.Last && len(rows) == 0); !taken {
+				sc.options.PageRows = pageGrowth * max(len(resp.Rows), 1)
 				return err
 			}
 		}
-		read += len(page.Rows)
-		if len(page.Rows) == 0 {
+		if page.Last || len(page.Rows) == 0 {
 			continue
+		}
+		if len(page.Rows) == sc.options.PageRows {
+			sc.options.PageRows *= pageGrowth
+			return nil
 		}
 		if sc.options.Long && !h.turnLong() || !sc.budget.HasRoom(classOfScan(sc.options.Long), admission.Cost{Bytes: 1}) {
 			return nil
 		}
 	}
-	sc.done = sc.done || !strided || read < options.Limit
+	sc.done = true
 	return nil
 }
 
@@ -189,8 +188,9 @@ func (sc *scan) pass(resp *api.ScanResponse) {
 }
 
 // oneMessage returns a copy of as many of the first rows as fit a message, which must not keep their page in memory.
-func oneMessage(rows []*wire.Row) (resp *api.ScanResponse, size int) {
-	for resp = (&api.ScanResponse{}); len(rows) > 0 && size < messageBytes; rows = rows[1:] {
+// It takes all rows of a page that cannot be read again, which is a small one.
+func oneMessage(rows []*wire.Row, all bool) (resp *api.ScanResponse, size int) {
+	for resp = (&api.ScanResponse{}); len(rows) > 0 && (all || size < messageBytes); rows = rows[1:] {
 		row := kv.PublicRow(rows[0])
 		row.Key, row.Value = bytes.Clone(row.Key), bytes.Clone(row.Value)
 		resp.Rows = append(resp.Rows, row)
