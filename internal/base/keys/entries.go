@@ -1,7 +1,9 @@
 package keys
 
 import (
+	"bytes"
 	"encoding/binary"
+	"iter"
 
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -48,4 +50,21 @@ func RowsOf(entries span.Span) span.Span {
 		return span.Span{}
 	}
 	return span.Prefix(User(prefix))
+}
+
+// IndexesIn yields the prefix and ID of each index in a span that was joined from spans of entries. There can be several, since
+// release 901ef8be gave the indexes of a restore neighbouring IDs. The first ID is zero if the span begins in no index.
+func IndexesIn(entries span.Span) iter.Seq2[[]byte, uint64] {
+	return func(yield func([]byte, uint64) bool) {
+		for key := entries.Start; ; {
+			prefix, id, _ := CutIndex(key)
+			if !yield(prefix, id) || id == 0 {
+				return
+			}
+			key = span.Prefix(AppendIndex(nil, prefix, id)).End
+			if bytes.Compare(key, entries.End) >= 0 {
+				return
+			}
+		}
+	}
 }

@@ -28,7 +28,8 @@ func Between(x *wire.Index, equals [][]byte, atLeast, below []byte) (s span.Span
 			return s, err
 		}
 	}
-	s = span.Prefix(common)
+	// The span ends short of the next ID's entries, or a transaction's reads of two indexes could be joined into one.
+	s = span.Span{Start: common, End: append(slices.Clip(common), aboveTypes)}
 	if len(atLeast) > 0 {
 		s.Start, err = extend(common, atLeast)
 	}

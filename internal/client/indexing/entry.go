@@ -21,8 +21,8 @@ const MaxFieldBytes = 1024
 // usualFields are sought with no allocation.
 const usualFields = 4
 
-// endOfFields sorts below every type's byte.
-const endOfFields = 0
+// endOfFields sorts below every type's byte, and aboveTypes above.
+const endOfFields, aboveTypes = 0, 0xff
 
 // Append appends a row's entry, or nothing if the row has none. It fails with INVALID for a row that cannot be indexed.
 func Append(dst []byte, x *wire.Index, key, value []byte) ([]byte, error) {

@@ -41,8 +41,10 @@ var (
 
 // Indexes is what a node's lookups need to know.
 type Indexes interface {
-	// Whole returns an index that has been filled, or that a standby mirrors. Unless afresh is set, it may be one that has been dropped since.
-	Whole(ctx context.Context, name string, afresh bool) (*wire.IndexRecord, error)
+	// Whole returns an index that has been filled, or that a standby mirrors.
+	Whole(ctx context.Context, name string) (*wire.IndexRecord, error)
+	// Known returns the filled index that Whole last gave for a name, or nil. It may have been dropped since.
+	Known(name string) *wire.IndexRecord
 	// Stale hears of entries that their rows no longer have. It must not block.
 	Stale(index *wire.Index, entries [][]byte)
 }
@@ -58,9 +60,7 @@ func (db *DB) LookupPage(ctx context.Context, q *wire.IndexQuery) (page *wire.In
 		ctx = route.WithPin(ctx, route.NewPin(run.ID(q.Run)))
 	}
 	id, err := db.router.RunOf(ctx, func(ctx context.Context) (err error) {
-		if page, err = db.pageOf(ctx, q, false); api.HasCode(err, api.Code_REFUSED) || err == errOtherIndex { //nolint:errorlint // Is goes by the code alone.
-			page, err = db.pageOf(ctx, q, true)
-		}
+		page, err = db.pageOfNamed(ctx, q)
 		return err
 	})
 	if err != nil {
@@ -68,6 +68,28 @@ func (db *DB) LookupPage(ctx context.Context, q *wire.IndexQuery) (page *wire.In
 	}
 	page.Run = uint64(id)
 	return page, nil
+}
+
+// pageOfNamed tries the index that the node last knew by the query's name. Only its entries' ranges can vouch for that one (N2),
+// so no refusal counts unless it comes of a record that has just been read.
+func (db *DB) pageOfNamed(ctx context.Context, q *wire.IndexQuery) (*wire.IndexPage, error) {
+	if known := db.Indexes.Known(q.Index); known != nil {
+		if p, err := db.newPager(ctx, q, known); err == nil {
+			page, err := p.page(ctx, q.InTxn)
+			if !api.HasCode(err, api.Code_REFUSED) {
+				return page, err
+			}
+		}
+	}
+	record, err := db.Indexes.Whole(ctx, q.Index)
+	if err != nil {
+		return nil, err
+	}
+	p, err := db.newPager(ctx, q, record)
+	if err != nil {
+		return nil, auth.Report(ctx, err)
+	}
+	return p.page(ctx, q.InTxn)
 }
 
 // pager is the reading of one page.
@@ -87,15 +109,11 @@ type pager struct {
 	entriesAt hlc.Timestamp
 }
 
-func (db *DB) pageOf(ctx context.Context, q *wire.IndexQuery, afresh bool) (*wire.IndexPage, error) {
-	p, err := db.newPager(ctx, q, afresh)
-	if err != nil {
-		return nil, err
-	}
+func (p *pager) page(ctx context.Context, inTxn bool) (*wire.IndexPage, error) {
 	for tries := 1; ; tries++ {
 		page, err := p.read(ctx)
 		// Rows that have been given cannot be taken back, so the first page's time must be fresh for the later ones too.
-		goesOn := err == nil && !q.InTxn && !p.certain && len(page.Resume) > 0 && len(page.Rows) < p.limit
+		goesOn := err == nil && !inTxn && !p.certain && len(page.Resume) > 0 && len(page.Rows) < p.limit
 		if !goesOn && !errors.Is(err, errMovedUp) {
 			return page, err
 		}
@@ -108,13 +126,9 @@ func (db *DB) pageOf(ctx context.Context, q *wire.IndexQuery, afresh bool) (*wir
 	}
 }
 
-func (db *DB) newPager(ctx context.Context, q *wire.IndexQuery, afresh bool) (*pager, error) {
-	record, err := db.Indexes.Whole(ctx, q.Index, afresh)
-	if err != nil {
-		return nil, err
-	}
+func (db *DB) newPager(ctx context.Context, q *wire.IndexQuery, record *wire.IndexRecord) (_ *pager, err error) {
 	p := &pager{DB: db, index: record.Index, caller: db.caller(ctx), reverse: q.Reverse, limit: cmp.Or(int(q.Limit), math.MaxInt), at: q.Timestamp}
-	if err := auth.Report(ctx, mayLookUp(p.caller, p.index, q.InTxn)); err != nil {
+	if err := mayLookUp(p.caller, p.index, q.InTxn); err != nil {
 		return nil, err
 	}
 	if p.entries, err = entriesAhead(p.index, q); err != nil {

@@ -24,7 +24,7 @@ func (p *pager) onStandby(ctx context.Context, record *wire.IndexRecord) (err er
 		}
 	}
 	for began := time.Now(); p.at > record.Mirror.Through && time.Since(began) < mirrorWait && pace.Sleep(ctx, mirrorPoll); {
-		if record, err = p.Indexes.Whole(ctx, p.index.Name, true); err != nil {
+		if record, err = p.Indexes.Whole(ctx, p.index.Name); err != nil {
 			return err
 		}
 		if record.Mirror == nil || record.Index.Id != p.index.Id {

@@ -56,6 +56,10 @@ func (s *Service) createListed(ctx context.Context, id uint64, listed *chainpb.I
 	return false, nil
 }
 
+// restoredID follows from the restore's, so that its next owner starts no other fill. No two are neighbours, whose entries would
+// touch, and none is one that an owner of release 901ef8be gives: those are the next few after the restore's.
+func restoredID(restore uint64, i int) uint64 { return restore + 2*uint64(maxIndexes+i) }
+
 // Restore creates the indexes of a restore that has committed, and waits until each is whole or has failed. The service may be nil.
 func (s *Service) Restore(ctx context.Context, restore *job.Handle, listed []*chainpb.IndexDefinition) error {
 	if s == nil || len(listed) == 0 {
@@ -64,7 +68,7 @@ func (s *Service) Restore(ctx context.Context, restore *job.Handle, listed []*ch
 	return persistence.Do(ctx, passing, func() error {
 		var fills []uint64
 		for i, x := range listed {
-			id := restore.ID() + 1 + uint64(i) // so that the restore's next owner starts no other
+			id := restoredID(restore.ID(), i)
 			if started, err := s.createListed(ctx, id, x, &wire.IndexRecord{}); err != nil {
 				return err
 			} else if started {

@@ -13,7 +13,7 @@ import (
 
 // CheckIndex implements api.IndexesServer.
 func (s *Service) CheckIndex(ctx context.Context, req *api.CheckIndexRequest) (*api.CheckIndexResponse, error) {
-	record, err := s.Whole(ctx, req.Name, true)
+	record, err := s.Whole(ctx, req.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@
 //   - N1: A range that has an index's mark takes no put, and no import's row, that lacks its entry. A backfill reads
 //     only once all that began before the marks has ended.
 //   - N2: The entries' ranges serve a lookup, or let a transaction commit on one, only while the index is whole and
-//     they have lost nothing. Marks go only above that.
+//     they have lost nothing. Marks go only above that, and a name goes to a new index only once the last one has ended.
 //   - N3: A lookup gives a row only if that has this very entry in the same snapshot. An entry is deleted only by a
 //     transaction that has read its row.
 //   - N4: A transaction that looks up has read the entries that it passed, and the rows that it got. Every put writes

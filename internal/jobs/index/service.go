@@ -140,11 +140,43 @@ func (s *Service) create(ctx context.Context, record *wire.IndexRecord) (*api.Jo
 		if err == nil {
 			err = checkRoom(x, records)
 		}
+		if err == nil {
+			err = s.endEarlier(ctx, x)
+		}
 		if err != nil {
 			return err
 		}
 		return s.putNew(tx, record)
 	})
+}
+
+// endEarlier stops the lookups in the indexes that have had a new one's name. A drop frees the name before its job has done that,
+// and until then a node that still knows the old index by that name would answer from it (N2).
+func (s *Service) endEarlier(ctx context.Context, x *wire.Index) error {
+	unfinished, err := job.Active(ctx, s.DB, api.KindIndex)
+	if err != nil {
+		return err
+	}
+	for _, record := range unfinished {
+		var spec wire.IndexSpec
+		if err := spec.UnmarshalVT(record.Spec); err != nil {
+			return err
+		}
+		for _, earlier := range []*wire.Index{spec.Drop, spec.Create} {
+			if earlier.GetName() != x.Name {
+				continue
+			}
+			// One that is still in the table has taken the name just now.
+			_, err := s.stored(ctx, earlier)
+			if api.HasCode(err, api.Code_ABORTED) {
+				_, err = s.end(ctx, earlier)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // DropIndex implements api.IndexesServer.
@@ -193,11 +225,15 @@ func (s *Service) ListIndexes(ctx context.Context, _ *api.ListIndexesRequest) (*
 	return resp, err
 }
 
+// Known implements kv.Indexes.
+func (s *Service) Known(name string) *wire.IndexRecord {
+	known, _ := s.whole.Load(name)
+	record, _ := known.(*wire.IndexRecord)
+	return record
+}
+
 // Whole implements kv.Indexes.
-func (s *Service) Whole(ctx context.Context, name string, afresh bool) (*wire.IndexRecord, error) {
-	if known, ok := s.whole.Load(name); ok && !afresh {
-		return known.(*wire.IndexRecord), nil
-	}
+func (s *Service) Whole(ctx context.Context, name string) (*wire.IndexRecord, error) {
 	s.whole.Delete(name)
 	// A recovery starts every node anew, and is in the tables before any takes a client. So no node knows an index from before one.
 	if err := s.Serving(); err != nil {

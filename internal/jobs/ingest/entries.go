@@ -200,8 +200,10 @@ func (p *Protocol) showEntries(ctx context.Context, entry *wire.ImportEntry, dec
 func (m *Mender) recallIndexes(ctx context.Context, imp *command.Import) error {
 	var begun []*wire.Index
 	for _, s := range imp.Covered() {
-		if prefix, id, _ := keys.CutIndex(s.Start); id != 0 {
-			begun = append(begun, &wire.Index{Id: id, Prefix: prefix})
+		for prefix, id := range keys.IndexesIn(s) {
+			if id != 0 {
+				begun = append(begun, &wire.Index{Id: id, Prefix: prefix})
+			}
 		}
 	}
 	if len(begun) == 0 {

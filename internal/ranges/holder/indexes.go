@@ -25,7 +25,8 @@ func (h *core) checkIndexes(req *wire.Request) error {
 	case keys.IsEntry(req.Key) && req.Refresh != nil:
 		return h.checkLookups([]*wire.Span{{Start: req.Key, End: req.End}}, req.Refresh.From)
 	case req.Scan.GetOfIndex():
-		return h.checkWhole(req.Key, cmp.Or(req.Scan.Timestamp, hlc.Max))
+		_, id, _ := keys.CutIndex(req.Key)
+		return h.checkWhole(id, cmp.Or(req.Scan.Timestamp, hlc.Max))
 	case req.Get != nil || len(h.state.Indexes) == 0 || !keys.IsUser(req.Key):
 		return nil
 	case t != nil && !req.Recovers():
@@ -80,8 +81,11 @@ func (h *core) checkImportsEntries(step *wire.ImportStep, s span.Span) error {
 // checkLookups makes a conflict of a transaction's lookup whose index has ended since, as rows may then have come without entries.
 func (h *core) checkLookups(reads []*wire.Span, at hlc.Timestamp) error {
 	for _, read := range reads {
-		if keys.IsEntry(read.Start) && h.bounds.Overlaps(read.Span()) {
-			if err := h.checkWhole(read.Start, at); err != nil {
+		if !keys.IsEntry(read.Start) || !h.bounds.Overlaps(read.Span()) {
+			continue
+		}
+		for _, id := range keys.IndexesIn(read.Span().Intersect(h.bounds)) {
+			if err := h.checkWhole(id, at); err != nil {
 				return api.Errorf(api.Code_CONFLICT, "the transaction's lookup no longer holds: %s", api.AsError(err).Message)
 			}
 		}
@@ -89,8 +93,7 @@ func (h *core) checkLookups(reads []*wire.Span, at hlc.Timestamp) error {
 	return nil
 }
 
-func (h *core) checkWhole(entry []byte, at hlc.Timestamp) error {
-	_, id, _ := keys.CutIndex(entry)
+func (h *core) checkWhole(id uint64, at hlc.Timestamp) error {
 	switch x := h.state.Index(id); {
 	case x.GetWholeFrom() == 0 || x.Ended != 0, x.WholeFrom <= x.Closed:
 		return api.Errorf(api.Code_REFUSED, "the index has been dropped, or is being filled")

@@ -192,7 +192,10 @@ func (*Store) Prefetch([][]byte) {}
 func (*Store) DiskWaits() int { return 0 }
 
 // Whole refuses every lookup.
-func (*Store) Whole(context.Context, string, bool) (*wire.IndexRecord, error) { return nil, ErrNoIndex }
+func (*Store) Whole(context.Context, string) (*wire.IndexRecord, error) { return nil, ErrNoIndex }
+
+// Known knows no index.
+func (*Store) Known(string) *wire.IndexRecord { return nil }
 
 // Stale is never called.
 func (*Store) Stale(*wire.Index, [][]byte) {}
