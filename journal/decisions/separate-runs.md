@@ -71,3 +71,35 @@ Of about 395 core-seconds, gets that miss the row cache now take 32, compactions
 
 **What stands in the way.** Even a cache without bound would miss about 21% of the gets, by estimate, where this one misses 28: the hot set moves every 30 s, and each node must read it for itself.
 A cheaper miss needs a mapping, which [cannot refuse to wait](engine-cost.md#what-did-not-pay), or values that can be read alone. Each would gain 2 to 3% at most.
+
+## An edit of the tree checks what its plan read
+
+**Problem.** Ingests and compactions read tables to decide what to do, so they plan with no lock, and edit later. [Bug 4001](../bugs/4001-ingest-cuts-out-merged-rows.md)
+was an ingest that a compaction overtook. The only guard went the other way: each edit had to name its span in a list (`spare`), which the compaction under way consulted.
+
+| Option | Verdict |
+|---|---|
+| Never choose the lowest level if a separate run has an entry in the span | Five lines, and it passed 1,756,000 steps of the tester's model. It replaces one argument about what can move by another |
+| Have compactions add to the list, and ingests consult it | Every new kind of edit must remember to do both |
+| Plan again if the tree's generation has changed | Any edit anywhere would overtake, and a store has many ingests at once |
+| Plan under the lock | One slow read would hold up every flush |
+| **Compare the slices that the plan read with the present ones** | Chosen. Tables never change, so the same table over the same keys is the same entries. It reads nothing from the disk, and asks nothing of other edits, so the list is gone |
+
+| Change | Its plan relies on | If that differs |
+|---|---|---|
+| `Ingest` | The target and the runs above it, in the table's span | It looks again. After three tries it takes a new top run, which replaces nothing |
+| `IngestSeparate` | All runs in the span, and a free separate run | It looks again. After three tries the rows go through the buffer |
+| A compaction's job | Its inputs and, if it sifts, the runs above | It leaves those keys as they are. In a run that has an owner it leaves all, since a part with no entry would stay for good |
+| A flush | Its buffers are the oldest | The process stops. There is one flusher |
+| `Replace`, `Drop`, gathering released runs | Nothing: they decide inside the edit | |
+
+Beneath those, `putAsPlanned` stops the process if it would remove a slice that the plan never saw.
+
+What comes after a plan and needs no check: a write to the buffer is later than the table that is being placed, and outranks it wherever that goes. A table that arrives
+beneath a merge or a flush is later than the erasures that those drop, since an ingest never goes beneath an entry of the same name.
+
+**What went wrong on the way.**
+
+- Neighbouring jobs of one compaction shared a span in which the upper runs have no key. By comparison each would take the other for an overtaker, so `divide` now makes their spans disjoint.
+- The first concurrent model test, with five writers, sparse keys and up to 30 ms around each edit, passed 40 of 40 seeds on the broken engine. Its writers seldom came back to
+  a run's keys between its release and its merge. It now aims there, has a goroutine that only merges, and draws mostly short delays with a few long ones. It then failed 18 of 40.

@@ -53,8 +53,18 @@ var storageBugs = append([]bug{
 	},
 	{
 		"R2", "a compaction brings back a span that was replaced while it ran",
-		[]edit{{"internal/storage/lsm/compact.go", "replacedIn(runs, *db.replaced)", "span.NewSet()"}},
+		[]edit{{"internal/storage/lsm/compact.go", "span.NewSet(changes...)", "span.NewSet(changes[:0]...)"}, uncheckedPuts},
 		treeTests, "TestCompactionSparesWhatIsReplacedMeanwhile",
+	},
+	{
+		"R2", "an ingest cuts out the rows that a merge has moved up since its plan",
+		[]edit{{"internal/storage/lsm/ingest.go", " || !sameAsIn(planned, e.runs[:i+1], s.Span)", ""}, uncheckedPuts},
+		treeTests + " -seeds 40", "TestConcurrentHistoriesMatchTheirModels",
+	},
+	{
+		"R2", "a separate table cuts out what its run has gained since its plan",
+		[]edit{{"internal/storage/lsm/separate.go", "!sameAsIn(planned, e.runs, s.Span) || ", ""}, uncheckedPuts},
+		treeTests, "TestASeparateTableKeepsWhatItsRunHasGainedSinceItsPlan",
 	},
 	{
 		"R2", "a table is removed while the manifest on disk lists it",
@@ -82,3 +92,6 @@ var storageBugs = append([]bug{
 		versionTests, "TestScanSeesEveryWriteAmongDeletedRowsThatReturned",
 	},
 }, separateBugs...)
+
+// uncheckedPuts takes away the engine's last check, so that a test has to notice the loss by itself.
+var uncheckedPuts = edit{"internal/storage/lsm/edit.go", "len(unseen) > 0", "len(unseen) < 0"}

@@ -30,7 +30,7 @@ type job struct {
 	sifts bool
 }
 
-// compaction is jobs that do not touch each other's entries, and how many may run at once.
+// compaction is jobs whose spans do not overlap, and how many may run at once.
 type compaction struct {
 	jobs    []job
 	workers int
@@ -154,10 +154,7 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 	db.compacting <- struct{}{}
 	defer func() { <-db.compacting }()
 	db.gatherReleased()
-	db.editing.Lock()
-	db.replaced = new([]replacement)
 	v := db.Pin()
-	db.editing.Unlock()
 	giveBack := func() {}
 	defer func() {
 		v.Close()
@@ -170,9 +167,6 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 		}
 		db.opts.Disk.EndCompaction(uint64(toFree))
 		giveBack()
-		db.editing.Lock()
-		defer db.editing.Unlock()
-		db.replaced = nil
 	}()
 	c, err := plan(v.state.tree)
 	if err != nil || len(c.jobs) == 0 {
@@ -198,8 +192,7 @@ func (db *DB) compact(plan func(*tree) (compaction, error)) (worked bool, err er
 }
 
 func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func() Sieve, hurried func() bool) error {
-	drained := t.drained(j.first, j.target)
-	runs := append(slices.Clip(drained), t.runs[j.target])
+	runs := append(t.drained(j.first, j.target), t.runs[j.target])
 	size, _ := t.weigh(runs)
 	out := &Builder{
 		db: db, tableBytes: db.tableBytes(t, &t.runs[j.target]), blockBytes: db.blockBytesFor(t, size, j.target < t.level(0)),
@@ -220,37 +213,43 @@ func (db *DB) runJob(t *tree, j job, category vfs.DiskWriteCategory, sieves func
 		if !moves {
 			e.adopt(result)
 		}
-		replaced := replacedIn(runs, *db.replaced)
-		if slices.ContainsFunc(replaced, j.merged.Overlaps) {
-			probeOvertaken.Hit()
-		}
-		target := e.run(t.runs[j.target].id)
-		if target == nil {
-			return // all that it had has been replaced, and the upper runs stay as they are
-		}
-		for _, upper := range drained {
-			if r := e.run(upper.id); r != nil {
-				for _, s := range replaced.Gaps(j.emptied) {
-					e.put(r, s, nil)
-				}
-			}
-		}
-		for _, s := range replaced.Gaps(j.merged) {
-			e.put(target, s, result)
-		}
+		e.install(t, j, result)
 	})
 	return nil
 }
 
-// replacedIn returns the spans that have changed in any of the runs.
-func replacedIn(runs []run, all []replacement) span.Set {
-	var spans []span.Span
-	for _, one := range all {
-		if one.run == anyRun || slices.ContainsFunc(runs, func(r run) bool { return r.id == one.run }) {
-			spans = append(spans, one.Span)
+// install puts the result of a job in the place of its inputs, wherever the runs that it read are still as they were in the
+// planned tree. The rest is left to a later plan.
+func (e *edit) install(planned *tree, j job, result []slice) {
+	drained := planned.drained(j.first, j.target)
+	inputs := append(slices.Clip(drained), planned.runs[j.target])
+	changes := slices.Concat(e.changedSince(inputs, j.merged), e.changedSince(drained, j.emptied))
+	if j.sifts {
+		changes = append(changes, e.changedSince(planned.runs[:j.first], j.merged)...)
+	}
+	changed := span.NewSet(changes...)
+	overtaken := slices.ContainsFunc(changed, j.merged.Overlaps)
+	if overtaken {
+		probeOvertaken.Hit()
+	}
+	target := e.run(planned.runs[j.target].id)
+	// Parts of a result may have no entry, and nothing would come to remove those from a run that has an owner.
+	if target == nil || overtaken && target.owner != nil {
+		return
+	}
+	for _, upper := range drained {
+		if r := e.run(upper.id); r != nil {
+			for _, s := range changed.Gaps(j.emptied) {
+				e.putAsPlanned(planned, r, s, nil)
+			}
 		}
 	}
-	return span.NewSet(spans...)
+	for _, s := range changed.Gaps(j.merged) {
+		// Between the slices of a span that was removed, the result has no entry, and would only keep its tables from being freed.
+		if slices.ContainsFunc(inputs, func(r run) bool { return len(r.overlapping(s)) > 0 }) {
+			e.putAsPlanned(planned, target, s, result)
+		}
+	}
 }
 
 func (db *DB) mergeJob(out *Builder, t *tree, j job, sieve Sieve, hurried func() bool) (err error) {

@@ -52,6 +52,8 @@ type Options struct {
 	// Disk says when space is worth more than work, and has the room with which to free it.
 	Disk     *diskspace.Disk
 	SlowDisk *table.SlowDisk
+	// delayEdits is called before and after each edit, with no lock held, so that tests can let other edits pass.
+	delayEdits func()
 }
 
 const maxBufferBytes = 512 << 20
@@ -91,8 +93,6 @@ type DB struct {
 	// editing orders changes of the tree, and comes before mu.
 	editing sync.Mutex
 	lastRun uint64
-	// replaced collects the spans that are replaced or ingested into while a compaction runs. It is nil between them.
-	replaced *[]replacement
 
 	// saving is held across syncs. It is a channel, since simulated time cannot pass while a goroutine waits for a mutex.
 	saving chan struct{}

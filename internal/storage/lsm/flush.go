@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -155,6 +156,10 @@ func (db *DB) flushFrozen(requests []*flushRequest) error {
 		return err
 	}
 	db.edit(len(frozen), func(e *edit) {
+		// The edit drops buffers by their number alone.
+		if present := db.state.Load().frozen; !slices.Equal(frozen, present[len(present)-len(frozen):]) {
+			panic("a flush would drop buffers that it never saw")
+		}
 		e.put(e.addRun(), Everything, out.take())
 		for _, request := range requests {
 			e.replace(request.spans, request.tables.take())
@@ -176,6 +181,5 @@ func (e *edit) replace(spans []span.Span, with []slice) {
 			e.cut(&e.runs[i], s)
 		}
 		e.put(e.bottom(), s, with)
-		e.spare(s, anyRun)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,13 @@ import (
 	"github.com/tallowmere/waybill/internal/storage/lsm/table"
 )
 
-var probeLinked = probe.New("table_linked_from_the_log")
+var (
+	probeLinked       = probe.New("table_linked_from_the_log")
+	probePlannedAgain = probe.New("ingest_overtaken_by_another_edit")
+)
+
+// mostPlans is how often an ingest looks for a table's place, before it takes a way that other edits cannot hinder.
+const mostPlans = 3
 
 // Ingest adds a whole table as if its entries were written now. Nothing else may write between its first key and its
 // last meanwhile. Unless path is empty, the table is or was durably in that file, which saves writing it again.
@@ -25,21 +32,47 @@ func (db *DB) Ingest(content []byte, path string) error {
 	if err != nil {
 		return err
 	}
-	target, err := db.lowestRunFor(s.Span)
-	if err != nil {
+	if err := db.place(s); err != nil {
 		db.remove(s.file)
 		return err
 	}
-	db.edit(0, func(e *edit) {
-		r := e.run(target)
-		if r == nil {
-			r = e.addRun()
-		}
-		e.put(r, s.Span, []slice{s})
-		e.spare(s.Span, anyRun)
-	})
 	db.ingests.Add(1)
 	return nil
+}
+
+// place puts a table as low as it can go. Failing that it gets a new run above all others, where it replaces nothing.
+func (db *DB) place(s slice) error {
+	if err := db.flushIfBuffered(s.Span); err != nil {
+		return err
+	}
+	for range mostPlans {
+		planned, target, err := db.lowestRunFor(s.Span)
+		if err != nil {
+			return err
+		}
+		if target == 0 {
+			break
+		}
+		var placed bool
+		db.edit(0, func(e *edit) { placed = e.ingest(planned, target, s) })
+		if placed {
+			return nil
+		}
+		probePlannedAgain.Hit()
+	}
+	db.edit(0, func(e *edit) { e.put(e.addRun(), s.Span, []slice{s}) })
+	return nil
+}
+
+// ingest puts a table in a run, unless that or one above it may have gained entries in its span since the planned tree.
+// No write is needed for that: a merge moves a released run's entries up into the lowest level.
+func (e *edit) ingest(planned *tree, target uint64, s slice) bool {
+	i := slices.IndexFunc(e.runs, func(r run) bool { return r.id == target })
+	if i < 0 || !sameAsIn(planned, e.runs[:i+1], s.Span) {
+		return false
+	}
+	e.putAsPlanned(planned, &e.runs[i], s.Span, []slice{s})
+	return true
 }
 
 // storeTable gives a table a file in the tree's directory, and returns all of it as a slice.
@@ -85,26 +118,30 @@ func keysOf(t *table.Table) (keys span.Span, err error) {
 	return keys, cmp.Or(it.Err(), ErrDamaged)
 }
 
-// lowestRunFor returns the ID of the lowest run in use that has no entry in s, nor any above it, or zero if there
-// is none. That stays true of it, since entries only move down.
-func (db *DB) lowestRunFor(s span.Span) (id uint64, err error) {
+// flushIfBuffered sees to it that the earlier writes in s are all in runs, since a buffer outranks any table.
+func (db *DB) flushIfBuffered(s span.Span) error {
+	v := db.Pin()
+	buffered, _ := newIterator(v.state.active, v.end, v.state.frozen, nil, s, 0).any() // buffers cannot fail
+	v.Close()
+	if !buffered {
+		return nil
+	}
+	return db.Flush()
+}
+
+// lowestRunFor returns the present tree, and the ID of its lowest run in use that has no entry in s, nor any above it.
+// That is zero if there is none.
+func (db *DB) lowestRunFor(s span.Span) (t *tree, id uint64, err error) {
 	v := db.Pin()
 	defer v.Close()
-	if buffered, _ := newIterator(v.state.active, v.end, v.state.frozen, nil, s, 0).any(); buffered {
-		v.Close()
-		if err := db.Flush(); err != nil {
-			return 0, err
-		}
-		v = db.Pin()
-	}
-	t := v.state.tree
+	t = v.state.tree
 	for i := range t.level(lowest) + 1 {
 		if found, err := newIterator(nil, 0, nil, t.runs[i:i+1], s, 0).any(); found || err != nil {
-			return id, err
+			return t, id, err
 		}
 		if len(t.runs[i].slices) > 0 || i == t.level(lowest) {
 			id = t.runs[i].id
 		}
 	}
-	return id, nil
+	return t, id, nil
 }

@@ -9,6 +9,7 @@ import (
 func TestMain(m *testing.M) {
 	short.Main(m,
 		"TestAnyBadByteIsFoundAndEndsWithItsKeysReplacement",
+		"TestConcurrentHistoriesMatchTheirModels",
 		"TestDamageInCompactionsWayIsReportedAndSlowsNoWriter",
 		"TestFoldersHideNoKeyFromAnyScan",
 		"TestLargeTreeHasFewRunsAndRewritesLittle",

@@ -195,6 +195,9 @@ func (db *DB) divide(t *tree, first, target int, resume *[]byte, most int) (jobs
 		if j.emptied = (span.Span{Start: slices.MinFunc([][]byte{start, j.merged.Start}, bytes.Compare), End: Everything.End}); found {
 			j.emptied.End = bytes.Clone(it.Key())
 		}
+		if len(jobs) > 0 { // A job would take the other's work in a shared span for a change that overtook it.
+			jobs[len(jobs)-1].emptied.End = j.emptied.Start
+		}
 		jobs, start = append(jobs, j), j.emptied.End
 	}
 	*resume = start

@@ -81,43 +81,62 @@ func (db *DB) IngestSeparate(content []byte, path string, id uint64) (owner *Own
 	if err != nil {
 		return nil, err
 	}
-	if !db.fitsBeneath(s, id) {
-		db.remove(s.file)
-		return nil, ErrNotSeparate
-	}
-	db.edit(0, func(e *edit) {
-		i := slices.IndexFunc(e.runs, func(r run) bool { return r.ownedBy(id) && !r.owner.Shown() })
-		if i < 0 {
-			i = len(e.runs)
-			e.addSeparate(&Owner{ID: id})
+	for range mostPlans {
+		planned, fits := db.fitsBeneath(s, id)
+		if !fits {
+			break
 		}
-		e.put(&e.runs[i], s.Span, []slice{s})
-		e.spare(s.Span, e.runs[i].id)
-		owner = e.runs[i].owner
-	})
-	probeSeparate.Hit()
-	db.ingests.Add(1)
-	return owner, nil
+		db.edit(0, func(e *edit) { owner = e.ingestSeparate(planned, s, id) })
+		if owner != nil {
+			probeSeparate.Hit()
+			db.ingests.Add(1)
+			return owner, nil
+		}
+		probePlannedAgain.Hit()
+	}
+	db.remove(s.file)
+	return nil, ErrNotSeparate
 }
 
-// fitsBeneath reports false if it cannot tell.
-func (db *DB) fitsBeneath(s slice, id uint64) bool {
+// ingestSeparate returns nil, and changes nothing, unless the table still fits as it did in the planned tree.
+func (e *edit) ingestSeparate(planned *tree, s slice, id uint64) *Owner {
+	r := e.openRun(id)
+	if !sameAsIn(planned, e.runs, s.Span) || r == nil && e.separate >= mostSeparate {
+		return nil
+	}
+	if r == nil {
+		r = e.addSeparate(&Owner{ID: id})
+	}
+	e.putAsPlanned(planned, r, s.Span, []slice{s})
+	return r.owner
+}
+
+// openRun returns the separate run that takes an ID's tables, or nil.
+func (t *tree) openRun(id uint64) *run {
+	if i := slices.IndexFunc(t.runs, func(r run) bool { return r.ownedBy(id) && !r.owner.Shown() }); i >= 0 {
+		return &t.runs[i]
+	}
+	return nil
+}
+
+// fitsBeneath reports false if it cannot tell. It also returns the tree that it judged by.
+func (db *DB) fitsBeneath(s slice, id uint64) (_ *tree, fits bool) {
 	v := db.Pin()
 	defer v.Close()
-	own := slices.DeleteFunc(slices.Clone(v.state.separateRuns()), func(r run) bool { return !r.ownedBy(id) })
-	ts := s.file.Newest
-	if len(own) == 0 && v.state.separate >= mostSeparate || s.file.Oldest != ts || ts == 0 || s.file.Erasures > 0 {
-		return false
+	t, ts := v.state.tree, s.file.Newest
+	if t.openRun(id) == nil && t.separate >= mostSeparate || s.file.Oldest != ts || ts == 0 || s.file.Erasures > 0 {
+		return t, false
 	}
+	own := slices.DeleteFunc(slices.Clone(t.separateRuns()), func(r run) bool { return !r.ownedBy(id) })
 	if taken, err := newIterator(nil, 0, nil, own, s.Span, 0).any(); taken || err != nil {
-		return false
+		return t, false
 	}
-	it, clash := newIterator(v.state.active, v.end, v.state.frozen, v.state.heldFrom(0), s.Span, ts-1), false
+	it, clash := newIterator(v.state.active, v.end, v.state.frozen, t.heldFrom(0), s.Span, ts-1), false
 	for ok := it.SeekGE(s.Start); ok && !clash; ok = it.Next() {
 		e := it.written(ts)
 		clash = e != nil && e.Timestamp() == ts
 	}
-	return it.Close() == nil && !clash
+	return t, it.Close() == nil && !clash
 }
 
 func (e *edit) addSeparate(owner *Owner) *run {
@@ -215,7 +234,6 @@ func (db *DB) Drop(s span.Span, id uint64) {
 			if r := &e.runs[i]; r.ownedBy(id) && len(r.overlapping(s)) > 0 {
 				e.put(e.leavingRun(r, s, until), s, r.overlapping(s))
 				e.cut(r, s)
-				e.spare(s, r.id)
 			}
 		}
 	})

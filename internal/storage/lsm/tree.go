@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -125,6 +126,32 @@ func (r *run) overlapping(s span.Span) []slice {
 	return r.slices[r.from(s.Start):r.upTo(s.End)]
 }
 
+// tableAt returns the table of the slice that holds key, or nil, and the key from which the answer may be another.
+func (r *run) tableAt(key []byte) (_ *file, until []byte) {
+	i := r.from(key)
+	switch {
+	case i == len(r.slices):
+		return nil, Everything.End
+	case bytes.Compare(r.slices[i].Start, key) > 0:
+		return nil, r.slices[i].Start
+	}
+	return r.slices[i].file, r.slices[i].End
+}
+
+// differences returns the parts of a span in which two runs do not have the same table. It reads none: tables never change.
+func (r *run) differences(other *run, within span.Span) (parts []span.Span) {
+	for start := within.Start; bytes.Compare(start, within.End) < 0 && bytes.Compare(start, Everything.End) < 0; {
+		ours, ourEnd := r.tableAt(start)
+		theirs, theirEnd := other.tableAt(start)
+		end := slices.MinFunc([][]byte{ourEnd, theirEnd, within.End}, bytes.Compare)
+		if ours != theirs {
+			parts = append(parts, span.Span{Start: start, End: end})
+		}
+		start = end
+	}
+	return parts
+}
+
 // clip returns the part of a slice that lies within a span. After an error, only its size is wrong.
 func (s slice) clip(to span.Span) (slice, error) {
 	if to.Covers(s.Span) {
@@ -166,54 +193,15 @@ func sizeOf(runs []run, s span.Span) (size int64, err error) {
 	return size, nil
 }
 
-// edit is a tree in the making. The spans that it is given must not change afterwards.
-type edit struct {
-	tree
-	db *DB
-	// touched is the tables that may have come or gone.
-	touched []*file
-}
-
-// edit changes the tree in memory, and drops the given number of the oldest frozen buffers in the same step.
-func (db *DB) edit(flushed int, change func(*edit)) {
-	db.editing.Lock()
-	defer db.editing.Unlock()
-	e := edit{tree: *db.state.Load().tree, db: db}
-	e.generation, e.runs, e.leaving = e.generation+1, slices.Clone(e.runs), slices.Clone(e.leaving)
-	e.flushed += uint64(flushed)
-	change(&e)
-	next, dropped := e.finish()
-	for _, f := range dropped {
-		db.opts.Disk.Obsolete(uint64(f.FileBytes))
+// run returns nil for a young or separate run that has been emptied, or was added later.
+func (t *tree) run(id uint64) *run {
+	if i := slices.IndexFunc(t.runs, func(r run) bool { return r.id == id }); i >= 0 {
+		return &t.runs[i]
 	}
-
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	s := db.state.Load()
-	db.obsolete = append(db.obsolete, dropped...)
-	db.publish(&state{active: s.active, frozen: slices.Clone(s.frozen[:len(s.frozen)-flushed]), tree: next})
-	db.roomy.Broadcast()
-	db.wakeCompactor.send()
+	return nil
 }
 
-func (e *edit) finish() (_ *tree, dropped []*file) {
-	e.settleSeparate()
-	for _, f := range e.touched {
-		if f.added == 0 {
-			f.added = e.generation
-			e.count(f, 1)
-		}
-		if f.slices == 0 && f.dropped == 0 {
-			f.dropped, dropped = e.generation, append(dropped, f)
-			e.count(f, -1)
-		}
-	}
-	e.db.cache.ReadDirectly(e.db.outgrown(&e.tree))
-	t := e.tree
-	t.runs = append(inUse(t.young()), t.runs[t.level(0):]...)
-	t.used = inUse(t.runs)
-	return &t, dropped
-}
+func (t *tree) runOrEmpty(id uint64) *run { return cmp.Or(t.run(id), &run{}) }
 
 // lowestUsed returns the index in used of the last run that is not separate.
 func (t *tree) lowestUsed() int { return len(t.used) - t.separate - 1 }
@@ -226,69 +214,4 @@ func (t *tree) count(f *file, sign int64) {
 	t.fileBytes += sign * f.FileBytes
 	t.dataBytes += sign * f.DataBytes
 	t.entries += sign * f.Entries
-}
-
-// adopt makes new tables the tree's. Those that the edit puts in no run are removed.
-func (e *edit) adopt(made []slice) {
-	for _, s := range made {
-		e.touched = append(e.touched, s.file)
-	}
-}
-
-// addRun adds an empty run above all others.
-func (e *edit) addRun() *run {
-	e.db.lastRun++
-	e.runs = slices.Insert(e.runs, 0, run{id: e.db.lastRun})
-	return &e.runs[0]
-}
-
-// run returns nil for a young run that has been emptied.
-func (e *edit) run(id uint64) *run {
-	if i := slices.IndexFunc(e.runs, func(r run) bool { return r.id == id }); i >= 0 {
-		return &e.runs[i]
-	}
-	return nil
-}
-
-// put replaces what a run has within a span by what the given slices have there.
-func (e *edit) put(r *run, within span.Span, with []slice) {
-	if within.Empty() {
-		return
-	}
-	from, to := r.from(within.Start), r.upTo(within.End)
-	old := r.slices[from:to]
-	fresh := slices.Concat(
-		clipAll(old, span.Span{Start: Everything.Start, End: within.Start}),
-		clipAll(with, within),
-		clipAll(old, span.Span{Start: within.End, End: Everything.End}))
-	if len(old)+len(fresh) == 0 {
-		return
-	}
-	e.account(r, old, -1)
-	e.account(r, fresh, 1)
-	r.slices, r.ends = slices.Concat(r.slices[:from], fresh, r.slices[to:]), slices.Concat(r.ends[:from], endsOf(fresh), r.ends[to:])
-}
-
-func (e *edit) account(r *run, changed []slice, sign int64) {
-	for _, s := range changed {
-		s.file.slices += int(sign)
-		r.bytes += sign * s.bytes
-		r.erasures += sign * s.erasures()
-		e.touched = append(e.touched, s.file)
-	}
-}
-
-// replacement is a span that has changed in one run, or in any if that is anyRun.
-type replacement struct {
-	span.Span
-	run uint64
-}
-
-const anyRun = 0
-
-// spare keeps a compaction of a run that is under way from changing a span, since what it read there is out of date.
-func (e *edit) spare(s span.Span, run uint64) {
-	if list := e.db.replaced; list != nil {
-		*list = append(*list, replacement{s, run})
-	}
 }
