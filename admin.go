@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/client/control"
 )
 
@@ -175,6 +176,10 @@ func (db *DB) FinishUpgrade(ctx context.Context) (version int, err error) {
 		version = int(resp.GetVersion())
 		return err
 	})
+	if err == nil && version < protocol.Newest { // A node of an earlier release finds its own upgrade finished.
+		return 0, api.Errorf(api.Code_REFUSED, "the cluster has protocol version %d, and the node that answered has no later one: "+
+			"start every node with this release first", version)
+	}
 	return version, err
 }
 

@@ -319,7 +319,7 @@ var hotBugs = []bug{
 	{
 		"X10", "a run after a conflict takes no locks",
 		[]edit{{"internal/client/kv/retry.go", "return c != nil && (", "return false && ("}},
-		clientTests, "TestSlowTransactionDoesNotStarve",
+		clientTests, "TestRunAfterAConflictLocksWhatItReads",
 	},
 	{
 		"X10", "a transaction leaves its batch while that waits for the holder",

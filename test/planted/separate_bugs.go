@@ -25,7 +25,7 @@ var separateBugs = []bug{
 	{
 		"I3", "a reader that is behind a commit fills the cache",
 		[]edit{{"internal/storage/lsm/separate.go", "!owner.Shown() && hidden(owner.ID)", "hidden(owner.ID)"}},
-		versionTests, "TestReadsPayNothingForSeparateRowsAndSeeThemAtTheCommit",
+		treeTests, "TestViewPassesOverNoRunWhoseReleaseHasBegun",
 	},
 	{
 		"I6", "a cached row outlasts the import that deleted it",

@@ -66,6 +66,7 @@ func (c *conn) Write(data []byte) (int, error) {
 	if len(data) > 0 {
 		c.send(bytes.Clone(data))
 	}
+	countWrite()
 	return len(data), nil
 }
 

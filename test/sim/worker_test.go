@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -13,7 +15,9 @@ import (
 	"github.com/tallowmere/waybill/test/watchdog"
 )
 
-var sample = flag.Duration("sample", 0, "run only this much CPU of each seed and scene, to look for data races in a bounded time")
+func init() {
+	flag.Int64Var(&sampleWrites, "sample", 0, "end each seed and scene after this many writes to the network, to look for data races in less time")
+}
 
 const (
 	// hangTime is real time, without the wait for a core. A seed takes a few seconds.
@@ -30,14 +34,12 @@ var failureLine = regexp.MustCompile(`DATA RACE|VIOLATION|Error Trace:`)
 // runWorker runs the process of one seed or scene, whose heap may grow by that many percent between collections.
 func runWorker(worker *exec.Cmd, growth int, limit time.Duration) ([]byte, error) {
 	worker.Env = slices.Concat(os.Environ(), worker.Env, bubble.Env(growth), []string{"GORACE=atexit_sleep_ms=0"})
-	if *sample == 0 {
-		if bubble.Raced {
-			limit *= racedSlowdown
-		}
-		return watchdog.Output(worker, limit)
+	worker.Args = append(worker.Args, fmt.Sprint("-sample=", sampleWrites))
+	if bubble.Raced {
+		limit *= racedSlowdown
 	}
-	output, err := watchdog.Output(worker, *sample)
-	if errors.Is(err, watchdog.ErrHung) && !failureLine.Match(output) {
+	output, err := watchdog.Output(worker, limit)
+	if bytes.Contains(output, []byte(sampleEnded)) && !failureLine.Match(output) {
 		return nil, errSampled
 	}
 	return output, err

@@ -34,7 +34,9 @@ type backlog struct {
 	all, writes admission.Backlog
 	// flows is what the windows have done in this tick.
 	flows [admission.Lanes]admission.Flow
-	stuck atomic.Bool
+	// refused counts the calls that the process's door has failed since the last tick.
+	refused [admission.Lanes]atomic.Int64
+	stuck   atomic.Bool
 	// failover is set by calls that find a range's holder out of reach, or without its lease.
 	failover atomic.Bool
 }
@@ -44,6 +46,12 @@ func (b *backlog) tick(now time.Duration) (gone bool) {
 	if b.failover.Swap(false) {
 		b.all.NoteFailover()
 		b.writes.NoteFailover()
+	}
+	for l := range admission.Lanes {
+		// A backlog that is being shed would seem to have ended, if its windows saw only the calls that the door lets in.
+		if refused := b.refused[l].Swap(0); b.order(l) == admission.Shedding {
+			b.flows[l].Added += int(refused)
+		}
 	}
 	flow := b.flows[admission.Writes].Plus(b.flows[admission.Reads])
 	b.all.Tick(now, flow)
@@ -69,11 +77,11 @@ func (r *Router) AdmitTransaction(ctx context.Context) error {
 		probeShed.Hit()
 		return errShed
 	}
-	return r.admit(stage)
+	return r.admit(stage, admission.Writes)
 }
 
 // AdmitGet fails with OVERLOADED if the process has no time for a new get. It comes before Get.
-func (r *Router) AdmitGet(ctx context.Context) error { return r.admit(stageOf(ctx)) }
+func (r *Router) AdmitGet(ctx context.Context) error { return r.admit(stageOf(ctx), admission.Reads) }
 
 // stageOf returns the stage of new work. A job has been admitted as a whole.
 func stageOf(ctx context.Context) admission.Stage {
@@ -157,15 +165,12 @@ type window struct {
 var process admission.Process
 
 // admit fails a client's new call, before it has cost anything more, if its process has no time for it (A1).
-// Dear calls are left to their windows, which would take a backlog for ended if some failed unseen.
-func (r *Router) admit(stage admission.Stage) error {
-	if stage != admission.Fresh || !r.cheap.Load() {
+func (r *Router) admit(stage admission.Stage, lane admission.Lane) error {
+	if stage != admission.Fresh || r.node != nil || process.Door.Admit() {
 		return nil
 	}
-	if admitted := process.Door.Admit(); !admitted {
-		return errSwamped
-	}
-	return nil
+	r.backlog.refused[lane].Add(1)
+	return errSwamped
 }
 
 func newCredit(r *Router, granted admission.Credits, resume func()) credit {

@@ -110,3 +110,23 @@ func TestBacklogIsShedWhetherBothLanesGrowSlowlyOrWritesAmongManyReads(t *testin
 	require.Equal(t, [2]admission.Order{admission.Shedding, admission.Shedding}, ordersAfter(slowly, slowly))
 	require.Equal(t, [2]admission.Order{admission.Shedding, admission.OldestFirst}, ordersAfter(admission.Flow{Added: 100, Taken: 60, Sent: 60}, served))
 }
+
+// Bug 1602.
+func TestBacklogGoesOnBeingShedWhileTheDoorFailsItsExcess(t *testing.T) {
+	orderAfter := func(refusedInATick int64) admission.Order {
+		var b backlog
+		flow := admission.Flow{Added: 100, Taken: 60, Sent: 60}
+		for tick := range 40 {
+			if tick >= 25 {
+				flow.Added, flow.Taken = 0, 0
+				b.refused[admission.Writes].Add(refusedInATick)
+			}
+			flow.Waiting += flow.Added - flow.Taken
+			b.flows[admission.Writes] = flow
+			b.tick(time.Duration(tick+1) * tickEvery)
+		}
+		return b.order(admission.Writes)
+	}
+	require.Equal(t, admission.Shedding, orderAfter(40))
+	require.NotEqual(t, admission.Shedding, orderAfter(0))
+}

@@ -29,7 +29,7 @@ func hopTo(s *session, hint table.Hint) hop {
 
 func (c *call) runDirect(ctx context.Context, s *session, hint table.Hint) (*wire.Response, error) {
 	h, stage := hopTo(s, hint), c.stage(ctx)
-	if err := c.router.admit(stage); err != nil {
+	if err := c.router.admit(stage, inLaneOf(ctx, weightOf(c.req, 0)).Lane()); err != nil {
 		return nil, err
 	}
 	w := c.router.newCopy(ctx, c.req, h.forward, stage)
