@@ -1790,7 +1790,11 @@ type Scan struct {
 	// The scan has proved long, so the page is bulk work.
 	Long bool `protobuf:"varint,23,opt,name=long,proto3" json:"long,omitempty"`
 	// The keys are entries, and a lookup rests on them. It fails unless their index is whole at the scan's time.
-	OfIndex       bool `protobuf:"varint,75,opt,name=of_index,json=ofIndex,proto3" json:"of_index,omitempty"`
+	OfIndex bool `protobuf:"varint,75,opt,name=of_index,json=ofIndex,proto3" json:"of_index,omitempty"`
+	// With of_index: the lookup gives only rows among these keys, if there are any. So a restore of others does not concern it.
+	OfRows []*Span `protobuf:"bytes,76,rep,name=of_rows,json=ofRows,proto3" json:"of_rows,omitempty"`
+	// If not zero, the keys are entries of a standby's index that was created at this time. It fails if history has been lost since.
+	OfMirror      uint64 `protobuf:"fixed64,77,opt,name=of_mirror,json=ofMirror,proto3" json:"of_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,6 +1911,20 @@ func (x *Scan) GetOfIndex() bool {
 		return x.OfIndex
 	}
 	return false
+}
+
+func (x *Scan) GetOfRows() []*Span {
+	if x != nil {
+		return x.OfRows
+	}
+	return nil
+}
+
+func (x *Scan) GetOfMirror() uint64 {
+	if x != nil {
+		return x.OfMirror
+	}
+	return 0
 }
 
 // Observe returns a timestamp at or above every commit acknowledged in the span.
@@ -3530,6 +3548,8 @@ type ImportStep struct {
 	Blanks  []*Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
 	// For BEGIN and INGEST: the indexes whose entries the import brings.
 	Indexes []uint64 `protobuf:"fixed64,75,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// For a restore's BEGIN among entries: the rows of their index that it is about to reserve.
+	Fills *Span `protobuf:"bytes,76,opt,name=fills,proto3" json:"fills,omitempty"`
 	// For INGEST: block has sheets, whose live rows are meant. A range that cannot take them all as they are takes none, and
 	// answers with the span's start as Response.resume.
 	Sheets        bool `protobuf:"varint,85,opt,name=sheets,proto3" json:"sheets,omitempty"`
@@ -3738,6 +3758,13 @@ func (x *ImportStep) GetBlanks() []*Blank {
 func (x *ImportStep) GetIndexes() []uint64 {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *ImportStep) GetFills() *Span {
+	if x != nil {
+		return x.Fills
 	}
 	return nil
 }
@@ -4551,7 +4578,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tconflicts\x18\x02 \x01(\rR\tconflicts\x12\x18\n" +
 	"\aseveral\x18\x03 \x01(\bR\aseveral\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x12\n" +
-	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xea\x02\n" +
+	"\x04keep\x18\x05 \x01(\bR\x04keep\"\xb4\x03\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12'\n" +
 	"\x0funcertain_until\x18\x02 \x01(\x06R\x0euncertainUntil\x12\x14\n" +
@@ -4566,7 +4593,9 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\n" +
 	"of_present\x18\x16 \x01(\bR\tofPresent\x12\x12\n" +
 	"\x04long\x18\x17 \x01(\bR\x04long\x12\x19\n" +
-	"\bof_index\x18K \x01(\bR\aofIndex\"\t\n" +
+	"\bof_index\x18K \x01(\bR\aofIndex\x12+\n" +
+	"\aof_rows\x18L \x03(\v2\x12.waybill.wire.SpanR\x06ofRows\x12\x1b\n" +
+	"\tof_mirror\x18M \x01(\x06R\bofMirror\"\t\n" +
 	"\aObserve\"G\n" +
 	"\aRefresh\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
@@ -4702,7 +4731,7 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\x0funneeded_before\x18\x05 \x01(\x06R\x0eunneededBefore\x12!\n" +
 	"\fracing_since\x18\x06 \x01(\x06R\vracingSince\x12\x1d\n" +
 	"\n" +
-	"loss_found\x18\a \x01(\bR\tlossFound\"\x94\n" +
+	"loss_found\x18\a \x01(\bR\tlossFound\"\xbe\n" +
 	"\n" +
 	"\n" +
 	"ImportStep\x12\x16\n" +
@@ -4734,7 +4763,8 @@ const file_api_wire_request_proto_rawDesc = "" +
 	"\tlink_ends\x18. \x03(\x06R\blinkEnds\x12\x18\n" +
 	"\astopped\x18/ \x01(\x06R\astopped\x12+\n" +
 	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x12\x18\n" +
-	"\aindexes\x18K \x03(\x06R\aindexes\x12\x16\n" +
+	"\aindexes\x18K \x03(\x06R\aindexes\x12(\n" +
+	"\x05fills\x18L \x01(\v2\x12.waybill.wire.SpanR\x05fills\x12\x16\n" +
 	"\x06sheets\x18U \x01(\bR\x06sheets\"\x80\x02\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
@@ -4945,40 +4975,42 @@ var file_api_wire_request_proto_depIdxs = []int32{
 	13, // 33: waybill.wire.Get.claim:type_name -> waybill.wire.Claim
 	12, // 34: waybill.wire.Get.beside:type_name -> waybill.wire.Beside
 	13, // 35: waybill.wire.Scan.claim:type_name -> waybill.wire.Claim
-	13, // 36: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
-	49, // 37: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
-	21, // 38: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
-	23, // 39: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
-	13, // 40: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
-	22, // 41: waybill.wire.Condition.source:type_name -> waybill.wire.Source
-	0,  // 42: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
-	19, // 43: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
-	20, // 44: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
-	24, // 45: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
-	10, // 46: waybill.wire.Commit.results:type_name -> waybill.wire.Row
-	19, // 47: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
-	24, // 48: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
-	20, // 49: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
-	19, // 50: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
-	24, // 51: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
-	19, // 52: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
-	24, // 53: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
-	10, // 54: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
-	1,  // 55: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
-	3,  // 56: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	36, // 57: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
-	49, // 58: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
-	49, // 59: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
-	35, // 60: waybill.wire.ImportStep.blanks:type_name -> waybill.wire.Blank
-	4,  // 61: waybill.wire.Blank.cause:type_name -> waybill.wire.Blank.Cause
-	5,  // 62: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
-	51, // 63: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
-	44, // 64: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	49, // 36: waybill.wire.Scan.of_rows:type_name -> waybill.wire.Span
+	13, // 37: waybill.wire.Unlock.claim:type_name -> waybill.wire.Claim
+	49, // 38: waybill.wire.Txn.reads:type_name -> waybill.wire.Span
+	21, // 39: waybill.wire.Txn.conditions:type_name -> waybill.wire.Condition
+	23, // 40: waybill.wire.Txn.writes:type_name -> waybill.wire.Write
+	13, // 41: waybill.wire.Txn.claim:type_name -> waybill.wire.Claim
+	22, // 42: waybill.wire.Condition.source:type_name -> waybill.wire.Source
+	0,  // 43: waybill.wire.Write.kind:type_name -> waybill.wire.Write.Kind
+	19, // 44: waybill.wire.Commit.id:type_name -> waybill.wire.TxnID
+	20, // 45: waybill.wire.Commit.txn:type_name -> waybill.wire.Txn
+	24, // 46: waybill.wire.Commit.attempt:type_name -> waybill.wire.Attempt
+	10, // 47: waybill.wire.Commit.results:type_name -> waybill.wire.Row
+	19, // 48: waybill.wire.Prepare.id:type_name -> waybill.wire.TxnID
+	24, // 49: waybill.wire.Prepare.attempt:type_name -> waybill.wire.Attempt
+	20, // 50: waybill.wire.Prepare.txn:type_name -> waybill.wire.Txn
+	19, // 51: waybill.wire.Finish.id:type_name -> waybill.wire.TxnID
+	24, // 52: waybill.wire.Finish.resolved:type_name -> waybill.wire.Attempt
+	19, // 53: waybill.wire.Settle.id:type_name -> waybill.wire.TxnID
+	24, // 54: waybill.wire.Settle.attempt:type_name -> waybill.wire.Attempt
+	10, // 55: waybill.wire.Outline.rows:type_name -> waybill.wire.Row
+	1,  // 56: waybill.wire.ImportStep.step:type_name -> waybill.wire.ImportStep.Step
+	3,  // 57: waybill.wire.ImportStep.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
+	36, // 58: waybill.wire.ImportStep.offer:type_name -> waybill.wire.Offer
+	49, // 59: waybill.wire.ImportStep.mirrored:type_name -> waybill.wire.Span
+	49, // 60: waybill.wire.ImportStep.widened:type_name -> waybill.wire.Span
+	35, // 61: waybill.wire.ImportStep.blanks:type_name -> waybill.wire.Blank
+	49, // 62: waybill.wire.ImportStep.fills:type_name -> waybill.wire.Span
+	4,  // 63: waybill.wire.Blank.cause:type_name -> waybill.wire.Blank.Cause
+	5,  // 64: waybill.wire.MergeStep.step:type_name -> waybill.wire.MergeStep.Step
+	51, // 65: waybill.wire.MergeStep.right:type_name -> waybill.wire.Descriptor
+	44, // 66: waybill.wire.OwnIDs.forfeit:type_name -> waybill.wire.Forfeit
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_request_proto_init() }

@@ -90,6 +90,22 @@ These are the nodes' core-seconds, on four cores of a busy machine, where the ti
 
 The column without an index is the cluster's first import, which is dearer than its second: that took 4.9 to 6.2 at 1 M rows. In those three runs the first import with an index took 0.9 to 1.2 times as long as the first without.
 
+## Shared indexes
+
+A tenant's entries lie among others', in the order of their values. [Where its pages ended](../bugs/4030-pages-told-of-others-entries.md) told it how many of those its bounds held, and so their values.
+
+Only the last option was built, and none was timed.
+
+| Option | For | Against |
+|---|---|---|
+| Refuse such lookups | Nothing can leak | It breaks programs that follow the manual, and a cluster has only 128 indexes to give its tenants |
+| Seal `next`, and end pages by time | Each page is short | The number of pages still counts others' entries |
+| End a page only when it is full | The answer follows from the caller's own rows | A tenant with few rows among millions runs out of time, where short pages had kept it going |
+| Scan the caller's own rows in place of entries | Not even the time depends on others | Each lookup of a large tenant is a scan of all its rows |
+| **End a page only when it is full, and do both by turns** | The same answer either way, at about twice the cost of the cheaper | The time still depends on others' entries |
+
+The time that a lookup takes grows with the others' entries that it passes, up to that of the scan. A tenant with too many rows to scan within a call's time, and far more of others' between two of its matches, runs out of time. The manual tells of the first, and advises an index of the tenant's own prefix.
+
 ## Keys without an index
 
 `bench index` timed its puts beside an index after those without, on twice the rows, and so showed nothing. `bench indexbeside --rows 100000 --duration 5s` makes and drops an index of another prefix, and times six rounds of each kind in turns.
@@ -132,7 +148,6 @@ The ranges overlap, and those runs could not show a cost under about 5%. So thre
 - **An import under an index takes every range of that index through each of its steps,** and two such imports commit one at a time. That hurts many small imports under an index of thousands of ranges.
 - **A hot key under an index has a part in another range with each commit.** That was not measured.
 - **A standby keeps all stale entries** until its promotion.
-- **Lookups are served while a restore fills a span,** with the rows as they were, though scans of that span are refused (I10). Refusing them would stop the whole index for one span's sake.
 - **If all disks of a range of rows go back to before the index's mark,** that range cannot know that it must hold its rows back. The index is replaced within seconds, and may miss those rows until then.
   A loss that no node finds out leaves an index as it leaves any transaction, in part. `index check` finds that.
 - A dry run of an import does not try its rows against the indexes.

@@ -122,7 +122,7 @@ var indexBugs = []bug{
 	},
 	{
 		"W2", "a lookup shows a row outside the caller's prefixes",
-		[]edit{{indexPages, "p.caller.Remit == nil || p.caller.May(auth.Read, span.Span{Start: key}) == nil", "len(key) > 0"}},
+		[]edit{{indexPages, "p.mayRead(key)", "len(key) > 0"}},
 		"./test/access", "TestLookupShowsALimitedCallerOnlyItsOwnRows",
 	},
 	{

@@ -5,3 +5,6 @@ const Indexes Feature = V7
 
 // EntriesApart lets an import sort its index entries in partitions of their own. An earlier node would take those for rows.
 const EntriesApart Feature = V8
+
+// BusyLookups lets the ranges of an index's entries store which of its rows a restore is filling, and refuse lookups meanwhile.
+const BusyLookups Feature = V8

@@ -152,10 +152,7 @@ func inOrder(x *wire.Index, rows []*wire.Row, within span.Span, reverse bool) (f
 			found = append(found, foundRow{entry, row})
 		}
 	}
-	slices.SortFunc(found, func(a, b foundRow) int { return bytes.Compare(a.entry, b.entry) })
-	if reverse {
-		slices.Reverse(found)
-	}
+	sortFound(found, reverse)
 	return found, nil
 }
 

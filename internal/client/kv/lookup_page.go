@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -24,7 +25,7 @@ const (
 	// LookupPageBytes is about the most that a page holds before its last row.
 	LookupPageBytes = 1 << 20
 	lookupPageRows  = 1000
-	// A page that has a row ends after so many entries, however many were stale.
+	// A page that has a row ends after so many entries, however many were stale, unless others' may be among them.
 	lookupPageEntries = 4096
 	// Rows are read entriesAtOnce at a time, if they are no longer than their share of a page.
 	entriesAtOnce = 256
@@ -35,6 +36,7 @@ const (
 var (
 	lookupMoved   = probe.New("lookup_met_newer_version")
 	lookupMetOld  = probe.New("lookup_met_stale_entry")
+	errUncertain  = errors.New("the page needs a time that is fresh for all its rows")
 	errMovedUp    = errors.New("the page must be read at a later time")
 	errOtherIndex = api.Errorf(api.Code_NOT_COVERED, "the index was made anew since the lookup began, or the place to go on from is another lookup's: start again")
 )
@@ -95,8 +97,10 @@ func (db *DB) pageOfNamed(ctx context.Context, q *wire.IndexQuery) (*wire.IndexP
 // pager is the reading of one page.
 type pager struct {
 	*DB
-	index   *wire.Index
-	caller  auth.Caller
+	index *wire.Index
+	// rows is the index's keys that the caller may read. shared says that there are others.
+	rows    span.Set
+	shared  bool
 	entries span.Span
 	reverse bool
 	limit   int
@@ -114,12 +118,14 @@ func (p *pager) page(ctx context.Context, inTxn bool) (*wire.IndexPage, error) {
 		page, err := p.read(ctx)
 		// Rows that have been given cannot be taken back, so the first page's time must be fresh for the later ones too.
 		goesOn := err == nil && !inTxn && !p.certain && len(page.Resume) > 0 && len(page.Rows) < p.limit
-		if !goesOn && !errors.Is(err, errMovedUp) {
+		mustBeCertain := goesOn || errors.Is(err, errUncertain)
+		if !mustBeCertain && !errors.Is(err, errMovedUp) {
 			return page, err
 		}
 		lookupMoved.Hit()
-		if p.certain = goesOn || tries == lookupMoves; p.certain {
-			if err := p.moveUpFor(ctx, p.index.Rows()); err != nil {
+		p.certain = mustBeCertain || tries == lookupMoves
+		if p.certain {
+			if err := p.moveUpFor(ctx, p.rows...); err != nil {
 				return nil, err
 			}
 		}
@@ -127,9 +133,13 @@ func (p *pager) page(ctx context.Context, inTxn bool) (*wire.IndexPage, error) {
 }
 
 func (db *DB) newPager(ctx context.Context, q *wire.IndexQuery, record *wire.IndexRecord) (_ *pager, err error) {
-	p := &pager{DB: db, index: record.Index, caller: db.caller(ctx), reverse: q.Reverse, limit: cmp.Or(int(q.Limit), math.MaxInt), at: q.Timestamp}
-	if err := mayLookUp(p.caller, p.index, q.InTxn); err != nil {
+	p := &pager{DB: db, index: record.Index, rows: span.Set{record.Index.Rows()}, reverse: q.Reverse, limit: cmp.Or(int(q.Limit), math.MaxInt), at: q.Timestamp}
+	caller := db.caller(ctx)
+	if err := mayLookUp(caller, p.index, q.InTxn); err != nil {
 		return nil, err
+	}
+	if caller.Remit != nil && caller.May(auth.Read, p.index.Rows()) != nil {
+		p.rows, p.shared = caller.Remit.Among(p.index.Rows()), true
 	}
 	if p.entries, err = entriesAhead(p.index, q); err != nil {
 		return nil, err
@@ -182,8 +192,8 @@ func spansOf(list []*wire.Span) span.Set {
 	return span.NewSet(spans...)
 }
 
-func (p *pager) moveUpFor(ctx context.Context, s span.Span) error {
-	at, err := p.observe(ctx, true, s)
+func (p *pager) moveUpFor(ctx context.Context, spans ...span.Span) error {
+	at, err := p.observe(ctx, true, spans...)
 	p.at = max(p.at, at)
 	return err
 }
@@ -196,7 +206,13 @@ func (p *pager) read(ctx context.Context) (*wire.IndexPage, error) {
 		rest.rest = span.Key(p.index.Entries().Start)
 	}
 	size, passed, wanted := 0, 0, min(p.limit, lookupPageRows)
-	for !rest.rest.Empty() && (passed < lookupPageEntries || len(page.Rows) == 0) {
+	own := sieve{pager: p, ahead: slices.Clone(p.rows)}
+	for !rest.rest.Empty() && (passed < lookupPageEntries || len(page.Rows) == 0 || p.shared) {
+		if p.shared && passed >= (own.turns+1)*lookupPageEntries {
+			if sifted, err := own.takeTurn(ctx); sifted != nil || err != nil {
+				return sifted, err
+			}
+		}
 		// Each round that stale entries have left short asks for more than is needed.
 		resp, err := p.scanEntries(ctx, rest.rest, min(wanted-len(page.Rows)+passed, entriesAtOnce))
 		if err != nil {
@@ -207,7 +223,7 @@ func (p *pager) read(ctx context.Context) (*wire.IndexPage, error) {
 		full := false
 		err = p.eachRow(ctx, resp.Rows, func(entry []byte, row *wire.Row) bool {
 			page.Rows, page.Resume, size = append(page.Rows, row), entry, size+len(row.Key)+len(row.Value)
-			full = len(page.Rows) == wanted || size >= LookupPageBytes
+			full = p.isFull(len(page.Rows), size)
 			return !full
 		})
 		if err != nil || full {
@@ -220,8 +236,19 @@ func (p *pager) read(ctx context.Context) (*wire.IndexPage, error) {
 	return page, nil
 }
 
+func (p *pager) isFull(rows, size int) bool {
+	return rows == min(p.limit, lookupPageRows) || size >= LookupPageBytes
+}
+
 func (p *pager) scanEntries(ctx context.Context, s span.Span, limit int) (*wire.Response, error) {
 	scan := &wire.Scan{Timestamp: cmp.Or(p.entriesAt, p.at), Limit: uint32(limit), Reverse: p.reverse, KeysOnly: true, OfIndex: p.entriesAt == 0}
+	if !scan.OfIndex {
+		scan.OfMirror = p.index.Created
+	} else if p.shared {
+		for _, own := range p.rows {
+			scan.OfRows = append(scan.OfRows, wire.NewSpan(own))
+		}
+	}
 	if !p.certain && !p.entriesFresh {
 		scan.UncertainUntil = hlc.Max
 	}
@@ -242,7 +269,7 @@ func (p *pager) eachRow(ctx context.Context, found []*wire.Row, take func(entry 
 	var entries, stale [][]byte
 	var reads []*wire.Request
 	for _, entry := range found {
-		if key := indexing.RowOf(entry.Key); p.caller.Remit == nil || p.caller.May(auth.Read, span.Span{Start: key}) == nil {
+		if key := indexing.RowOf(entry.Key); p.mayRead(key) {
 			entries, reads = append(entries, entry.Key), append(reads, p.rowRequest(key))
 		}
 	}

@@ -19,7 +19,7 @@ var errMirrorEnded = api.Errorf(api.Code_REFUSED, "the index is being taken over
 // are a superset for any time that it has caught up with (N6).
 func (p *pager) onStandby(ctx context.Context, record *wire.IndexRecord) (err error) {
 	if p.certain = true; p.at == 0 {
-		if err := p.moveUpFor(ctx, p.index.Rows()); err != nil {
+		if err := p.moveUpFor(ctx, p.rows...); err != nil {
 			return err
 		}
 	}

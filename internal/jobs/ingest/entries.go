@@ -118,6 +118,10 @@ func (p *Protocol) beginWithEntries(ctx context.Context, s span.Span, step *wire
 	}
 	entry, err := p.statuses.get(ctx, step.Import)
 	for lacking := wire.LacksEntries(nil); err == nil; {
+		// The entries come first, so that lookups are refused no later than scans (I10).
+		if err = p.beginAmongEntries(ctx, entry.GetIndexes(), s, step); err != nil {
+			break
+		}
 		step = step.CloneVT() // Requests that were given up may still have the last one.
 		step.Indexes = wire.IndexIDs(entry.GetIndexes())
 		if _, err = p.gradually(ctx, s, step); !errors.As(err, &lacking) {
@@ -127,12 +131,21 @@ func (p *Protocol) beginWithEntries(ctx context.Context, s span.Span, step *wire
 			return cmp.Or(err, errAborted(step.Import))
 		}
 	}
-	for _, x := range entry.GetIndexes() {
-		if err == nil {
-			_, err = p.gradually(ctx, x.Entries(), &wire.ImportStep{Import: step.Import, Step: step.Step, OnExisting: wire.ImportStep_REPLACE, StatusTime: step.StatusTime})
+	return err
+}
+
+// beginAmongEntries takes the step that begins an import among some rows to the entries of their indexes.
+func (p *Protocol) beginAmongEntries(ctx context.Context, indexes []*wire.Index, rows span.Span, step *wire.ImportStep) error {
+	for _, x := range indexes {
+		begin := &wire.ImportStep{Import: step.Import, Step: step.Step, OnExisting: wire.ImportStep_REPLACE, StatusTime: step.StatusTime}
+		if step.OnExisting == wire.ImportStep_RESERVE {
+			begin.Fills = wire.NewSpan(rows.Intersect(x.Rows()))
+		}
+		if _, err := p.gradually(ctx, x.Entries(), begin); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 func hasIndex(e *wire.ImportEntry, x *wire.Index) bool {

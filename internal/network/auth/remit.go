@@ -121,6 +121,16 @@ func (s *Remit) holds(needed Role, reach span.Span) bool {
 // Reaches reports whether the caller may read any of some keys.
 func (s *Remit) Reaches(some span.Span) bool { return slices.ContainsFunc(s.readable, some.Overlaps) }
 
+// Among returns those of some keys that the caller may read.
+func (s *Remit) Among(some span.Span) (own span.Set) {
+	for _, readable := range s.readable {
+		if readable.Overlaps(some) {
+			own = append(own, readable.Intersect(some))
+		}
+	}
+	return own
+}
+
 // Veil returns what the caller may see of a range's bound, which is made from some user's key (W3). One outside the remit moves up
 // to where the remit goes on. That keeps bounds in order, and each of the remit's keys in its range.
 func (s *Remit) Veil(bound []byte) []byte {

@@ -954,6 +954,8 @@ type Import struct {
 	Shared uint64 `protobuf:"fixed64,21,opt,name=shared,proto3" json:"shared,omitempty"`
 	// As in the step that began it. It is set only from cluster version 6 on.
 	KeepsOutcomes bool `protobuf:"varint,40,opt,name=keeps_outcomes,json=keepsOutcomes,proto3" json:"keeps_outcomes,omitempty"`
+	// As in the step that began it. It is set only from cluster version 8 on.
+	Fills         *wire.Span `protobuf:"bytes,76,opt,name=fills,proto3" json:"fills,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1107,13 @@ func (x *Import) GetKeepsOutcomes() bool {
 		return x.KeepsOutcomes
 	}
 	return false
+}
+
+func (x *Import) GetFills() *wire.Span {
+	if x != nil {
+		return x.Fills
+	}
+	return nil
 }
 
 // Progress is the part of a range's replicated state that changes with every entry.
@@ -2225,7 +2234,7 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"lost_until\x18\x02 \x01(\x06R\tlostUntil\"Q\n" +
 	"\x05Merge\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05right\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\x81\x05\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xab\x05\n" +
 	"\x06Import\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.waybill.command.Import.PhaseR\x05phase\x12(\n" +
@@ -2246,7 +2255,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"sharedFrom\x12\x14\n" +
 	"\x05ahead\x18\x14 \x01(\x06R\x05ahead\x12\x16\n" +
 	"\x06shared\x18\x15 \x01(\x06R\x06shared\x12%\n" +
-	"\x0ekeeps_outcomes\x18( \x01(\bR\rkeepsOutcomes\"F\n" +
+	"\x0ekeeps_outcomes\x18( \x01(\bR\rkeepsOutcomes\x12(\n" +
+	"\x05fills\x18L \x01(\v2\x12.waybill.wire.SpanR\x05fills\"F\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04OPEN\x10\x00\x12\n" +
 	"\n" +
@@ -2418,32 +2428,33 @@ var file_internal_ranges_command_command_proto_depIdxs = []int32{
 	26, // 22: waybill.command.Import.spans:type_name -> waybill.wire.Span
 	26, // 23: waybill.command.Import.stamped:type_name -> waybill.wire.Span
 	27, // 24: waybill.command.Import.on_existing:type_name -> waybill.wire.ImportStep.OnExisting
-	13, // 25: waybill.command.Command.writes:type_name -> waybill.command.Version
-	14, // 26: waybill.command.Command.records:type_name -> waybill.command.Record
-	2,  // 27: waybill.command.Command.state:type_name -> waybill.command.State
-	2,  // 28: waybill.command.Command.right:type_name -> waybill.command.State
-	15, // 29: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
-	16, // 30: waybill.command.Command.clear:type_name -> waybill.command.Clear
-	19, // 31: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
-	17, // 32: waybill.command.Command.locks:type_name -> waybill.command.Locks
-	26, // 33: waybill.command.Command.collect:type_name -> waybill.wire.Span
-	26, // 34: waybill.command.Ingest.span:type_name -> waybill.wire.Span
-	26, // 35: waybill.command.Clear.span:type_name -> waybill.wire.Span
-	18, // 36: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
-	26, // 37: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
-	28, // 38: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
-	29, // 39: waybill.command.Outcome.results:type_name -> waybill.wire.Row
-	30, // 40: waybill.command.Part.id:type_name -> waybill.wire.TxnID
-	31, // 41: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
-	26, // 42: waybill.command.Part.reads:type_name -> waybill.wire.Span
-	13, // 43: waybill.command.Part.writes:type_name -> waybill.command.Version
-	29, // 44: waybill.command.Part.results:type_name -> waybill.wire.Row
-	13, // 45: waybill.command.Part.adds:type_name -> waybill.command.Version
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	26, // 25: waybill.command.Import.fills:type_name -> waybill.wire.Span
+	13, // 26: waybill.command.Command.writes:type_name -> waybill.command.Version
+	14, // 27: waybill.command.Command.records:type_name -> waybill.command.Record
+	2,  // 28: waybill.command.Command.state:type_name -> waybill.command.State
+	2,  // 29: waybill.command.Command.right:type_name -> waybill.command.State
+	15, // 30: waybill.command.Command.ingest:type_name -> waybill.command.Ingest
+	16, // 31: waybill.command.Command.clear:type_name -> waybill.command.Clear
+	19, // 32: waybill.command.Command.acquire:type_name -> waybill.command.Acquire
+	17, // 33: waybill.command.Command.locks:type_name -> waybill.command.Locks
+	26, // 34: waybill.command.Command.collect:type_name -> waybill.wire.Span
+	26, // 35: waybill.command.Ingest.span:type_name -> waybill.wire.Span
+	26, // 36: waybill.command.Clear.span:type_name -> waybill.wire.Span
+	18, // 37: waybill.command.Locks.held:type_name -> waybill.command.HeldLocks
+	26, // 38: waybill.command.HeldLocks.spans:type_name -> waybill.wire.Span
+	28, // 39: waybill.command.Outcome.refusal:type_name -> waybill.v1.Error
+	29, // 40: waybill.command.Outcome.results:type_name -> waybill.wire.Row
+	30, // 41: waybill.command.Part.id:type_name -> waybill.wire.TxnID
+	31, // 42: waybill.command.Part.attempt:type_name -> waybill.wire.Attempt
+	26, // 43: waybill.command.Part.reads:type_name -> waybill.wire.Span
+	13, // 44: waybill.command.Part.writes:type_name -> waybill.command.Version
+	29, // 45: waybill.command.Part.results:type_name -> waybill.wire.Row
+	13, // 46: waybill.command.Part.adds:type_name -> waybill.command.Version
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_ranges_command_command_proto_init() }

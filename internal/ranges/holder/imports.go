@@ -109,6 +109,9 @@ func (h *importer) openImport(step *wire.ImportStep, s span.Span, now hlc.Timest
 		if imp.Opened == 0 {
 			imp.OnExisting, imp.AsOf, imp.UnchangedSince = step.OnExisting, step.Timestamp, step.UnchangedSince
 			imp.KeepsOutcomes, imp.SharedFrom = step.KeepsOutcomes, step.SharedFrom
+			if h.env.Has == nil || h.env.Has(protocol.BusyLookups) {
+				imp.Fills = step.Fills.CloneVT()
+			}
 			imp.Enter(command.Import_OPEN, ts)
 		}
 	})})

@@ -26,7 +26,9 @@ func (h *core) checkIndexes(req *wire.Request) error {
 		return h.checkLookups([]*wire.Span{{Start: req.Key, End: req.End}}, req.Refresh.From)
 	case req.Scan.GetOfIndex():
 		_, id, _ := keys.CutIndex(req.Key)
-		return h.checkWhole(id, cmp.Or(req.Scan.Timestamp, hlc.Max))
+		return cmp.Or(h.checkWhole(id, cmp.Or(req.Scan.Timestamp, hlc.Max)), h.checkRowsFilled(req))
+	case req.Scan.GetOfMirror() != 0 && h.state.LostUntil >= req.Scan.OfMirror:
+		return api.Errorf(api.Code_REFUSED, "the standby's index may have lost entries, and will be filled again")
 	case req.Get != nil || len(h.state.Indexes) == 0 || !keys.IsUser(req.Key):
 		return nil
 	case t != nil && !req.Recovers():
@@ -105,6 +107,22 @@ func (h *core) checkWhole(id uint64, at hlc.Timestamp) error {
 		return err
 	}
 	return nil
+}
+
+// checkRowsFilled is checkFilled for a lookup, which asks no range of rows unless it finds an entry (I10). Unlike a scan it is refused
+// until the outcome is known, so none that goes on after the commit has begun before it.
+func (h *core) checkRowsFilled(req *wire.Request) error {
+	scan := req.Scan
+	imp := h.state.Undecided(req.Key, req.End, func(imp *command.Import) bool {
+		if imp.Fills == nil || imp.Opened > seesUpTo(scan.Timestamp, scan.UncertainUntil) {
+			return false
+		}
+		return len(scan.OfRows) == 0 || slices.ContainsFunc(scan.OfRows, func(rows *wire.Span) bool { return rows.Span().Overlaps(imp.Fills.Span()) })
+	})
+	if imp == nil {
+		return nil
+	}
+	return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, is still filling keys that this lookup covers: wait until it has ended", imp.Id)
 }
 
 func (h *importer) indexStep(c *Call, now hlc.Timestamp) verdict {
