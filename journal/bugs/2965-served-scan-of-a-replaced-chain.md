@@ -14,3 +14,7 @@ The server now remembers every link that it has met, and refuses a listing in wh
 It also had one run for good, and checked no stamp, so the same could happen across its restart. Each start now draws a run. With `--as-of` that is the hash of the link which is read, so servers of one link can stand in for each other.
 
 **Its tests.** `TestServedBackupGivesNoTimeFromTwoHistories`, `TestSnapshotEndsWithTheServerOfItsBackupIfThatComesBackOnAnotherHistory`.
+
+**Going back.** An independent tester removed the last link's manifest and head marker under a running server. Nothing had been replaced, so the server took the shorter chain, and gave older rows as the present.
+It now keeps the tip of each chain that it has seen, and holds every later listing against those, as a cluster does. The present is then `damaged` until the link is back, and earlier times are still served.
+The test is `TestServedBackupDoesNotGoBackWhenItsLastLinkIsLost`.

@@ -142,3 +142,22 @@ The search missed the lack of H6 at first too. A follower's question carries its
 - The thin clients' reads of several keys first take a time from the holders, so they wait for a failover. Their transactions wait for a second if their own node is the silent one.
 - An entry that only one follower has, and a part, leave the read to the holder.
 - A follower could answer a read of the past without asking anyone, but it might have missed a recovery's new era.
+
+## Short cuts serve only plain keys
+
+**Problem.** A read has three ways through a replica: the holder's own, `Peek` for batches of gets, and a follower's `Hedge`. Each had a list of the states in which it must not answer, kept by hand.
+A review found none missing, but bug 3124 was a gap between three such checks, and each new feature had to know of all three lists.
+
+| Option | Outcome |
+|---|---|
+| Send every read the whole way | Not tried. `Peek` exists because that way costs a call, a response and a second look at the clocks for each get |
+| One flag for the range | Dropped before it was built. Followers are meant to answer for keys beside an import, and a long restore would have slowed all its neighbours' gets |
+| A list of conditions that the short cuts share | A new condition would still be unsafe until it was added |
+| **The keys that are not plain, worked out from the state's fields** | Chosen. A field that nobody has listed makes the whole range not plain |
+
+`State.Unplain` runs once for each change of a range's state, and once for each hedge. `Peek` then looks at one slice, which is nearly always empty, in place of two checks.
+
+A restore's window was judged in two ways. Refusing every read as of a time between the reservation and the commit needs no word from the caller, but those times would stay unreadable for good, though a backup covers them.
+So a read says whether its caller named the time. A get has no field for that, and needs none: `in_txn` has meant the same since before this release, so nothing new goes between nodes.
+
+The tester's cure, to refuse a later page while the restore is promised, also refuses reads of keys that the restore does not bring, and those beside one that is then aborted. The read waits for the outcome instead, as a first page does.

@@ -90,17 +90,17 @@ var hedgeBugs = []bug{
 	},
 	{
 		"H5", "a follower reads past a part",
-		[]edit{{holdersHedge, "\tcase partMayWrite(records, r, sees):\n", ""}},
+		[]edit{{holdersHedge, "\tcase partMayWrite(records, r, seesUpTo(req)):\n", ""}},
 		storeTests, undecidedKeys + "part",
 	},
 	{
 		"H5", "a follower reads past a promised import",
-		[]edit{{holdersHedge, "\tcase m.State.Awaits(r.span.Start, r.span.End, sees):\n", ""}},
+		[]edit{{holdersHedge, " || !h.isPlain(r.span)", ""}},
 		storeTests, undecidedKeys + "promised",
 	},
 	{
 		"H5", "a follower reads a frozen range",
-		[]edit{{holdersHedge, " || h.frozen", ""}},
+		[]edit{{"internal/ranges/command/plain.go", `case "range", `, `case "frozen_for", "range", `}},
 		storeTests, undecidedKeys + "frozen",
 	},
 	{

@@ -163,8 +163,18 @@ var importBugs = []bug{
 		"./internal/ranges/store", "TestGetThatIsOvertakenByARestore",
 	},
 	{
+		"I10", "a later page does not wait for a restore that voted after its time",
+		[]edit{{"internal/ranges/holder/track.go", "h.awaitsImportsUpTo(c.Request, r.span, until)", "until"}},
+		"./internal/ranges/store", "TestReadThatBeganDuringARestore",
+	},
+	{
+		"I10", "a transaction's get passes over a restore that has committed since it began",
+		[]edit{{"internal/ranges/holder/answerable.go", "return req.InTxn || ", "return "}},
+		"./internal/ranges/store", "TestReadThatBeganDuringARestore",
+	},
+	{
 		"I10", "a page that its node has cut says nothing beyond its last row",
-		[]edit{{"internal/ranges/holder/reserved.go", " || scan.Long", ""}},
+		[]edit{{"internal/ranges/holder/answerable.go", " || scan.Long", ""}},
 		restoreTests, "TestScanWhosePageIsCutJustBeforeARestore",
 	},
 }

@@ -8,7 +8,7 @@ const maxKeyBytes = 4096;
 
 /** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
 export class Snapshot {
-  /** Set if the caller named no time. Scans say so, since they must not pass over the rows of a restore that was under way. */
+  /** Set if the caller named no time. Gets and scans say so, since they must not pass over the rows of a restore that was under way. */
   private readonly ofPresent: true | undefined;
   /** That of its time or else of its first answer, so that all its reads are of one history. */
   stamp?: string;
@@ -35,12 +35,16 @@ export class Snapshot {
     return { as_of: this.at, stamp: this.stamp };
   }
 
+  private get mannerOfGets(): { alone: boolean; ofPresent: boolean } {
+    return { alone: this.alone, ofPresent: this.at !== undefined && this.ofPresent === true };
+  }
+
   private get fixed(): boolean {
     return /^\d+$/.test(this.at ?? "");
   }
 
   async get(key: Bytes, deadline: Deadline): Promise<Row | undefined> {
-    const answer = await this.transport.ask("/v1/get", { ...entryJson(key), ...this.moment }, deadline, { alone: this.alone });
+    const answer = await this.transport.ask("/v1/get", { ...entryJson(key), ...this.moment }, deadline, this.mannerOfGets);
     this.note(answer.read_timestamp, answer.stamp);
     return answer.error ? undefined : rowOf(answer);
   }
@@ -48,7 +52,7 @@ export class Snapshot {
   async getMany(keys: Bytes[], deadline: Deadline): Promise<(Row | undefined)[]> {
     if (!Array.isArray(keys)) throw invalid("the keys must be an array");
     if (keys.length === 0) return [];
-    const answer = await this.transport.ask("/v1/get", { keys: Array.from(keys, (key) => entryJson(key)), ...this.moment }, deadline, { alone: this.alone });
+    const answer = await this.transport.ask("/v1/get", { keys: Array.from(keys, (key) => entryJson(key)), ...this.moment }, deadline, this.mannerOfGets);
     this.note(answer.read_timestamp, answer.stamp);
     return rowsOf(answer.rows);
   }

@@ -54,6 +54,8 @@ export interface Manner {
   idSpace?: string;
   /** It is a read from whose time nothing goes on, so it may be hedged, and a follower may answer it. */
   alone?: boolean;
+  /** The time that it names is only the present at which its transaction began. */
+  ofPresent?: boolean;
   /** It is a wait, during which a node beats seldom. */
   waits?: boolean;
 }
@@ -145,7 +147,7 @@ export class Transport {
   }
 
   private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: (beating: boolean) => number, manner: Manner = {}): AsyncGenerator<Line> {
-    const { idSpace, alone, waits } = manner;
+    const { idSpace, alone, ofPresent, waits } = manner;
     const { signal, graceMs } = deadline;
     const body = JSON.stringify(json);
     deadline.check();
@@ -179,6 +181,7 @@ export class Transport {
           "Waybill-Beats": "1",
           ...(expected && { [clusterHeader]: expected }),
           ...(alone && { "Waybill-Any-Time": "1" }),
+          ...(ofPresent && { "Waybill-Of-Present": "1" }),
           ...(span && { "Waybill-Timed": "1" }),
           ...(idSpace && { [idSpaceHeader]: idSpace }),
           ...(this.mostGivenUp > 0 && { [givenUpHeader]: String(this.mostGivenUp) }),

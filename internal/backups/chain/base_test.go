@@ -15,7 +15,8 @@ func TestBaseWithoutAWholeHashIsDamage(t *testing.T) {
 		var c Chain
 		base := &chainpb.Manifest{Chain: 1, Link: 1, Start: 5, End: 5, Scope: scope, Introduced: scope, Replaces: make([]byte, size)}
 		c.extend(f, map[File][]byte{f: Encode(base)})
-		require.NoError(t, Seen{}.Add(Catalog{c}))
+		_, err := new(Seen).Add(Catalog{c})
+		require.NoError(t, err)
 		require.Equal(t, size != sha256.Size, c.Damage != nil, "%d bytes: %v", size, c.Damage)
 	}
 }

@@ -51,12 +51,23 @@ func (db *DB) ReadAlone(ctx context.Context, key []byte, at hlc.Timestamp, room 
 	return db.readFor(ctx, key, at, room, true)
 }
 
+type presentTimeKey struct{}
+
+// WithPresentTime marks gets whose time is only the present at which their caller began to read, as in a transaction.
+// They must not pass over the rows of a restore that was under way then (I10).
+func WithPresentTime(ctx context.Context) context.Context {
+	return context.WithValue(ctx, presentTimeKey{}, true)
+}
+
+func hasPresentTime(ctx context.Context) bool { return ctx.Value(presentTimeKey{}) != nil }
+
 func (db *DB) readFor(ctx context.Context, key []byte, at hlc.Timestamp, room uint32, alone bool) (*wire.Row, hlc.Timestamp, error) {
 	if err := checkKey(key); err != nil {
 		return nil, 0, err
 	}
 	req := getRequest(key, at, 0)
 	req.FreshRange, req.AnyTime, req.Get.Room = at == 0 && !alone, alone, room
+	req.InTxn = at != 0 && hasPresentTime(ctx)
 	req.Begun = at != 0 && db.crowded.has(key) // Its caller may have the lock for which the others wait.
 	resp, err := db.router.Do(ctx, req)
 	if err != nil {

@@ -49,7 +49,7 @@ func (db *DB) ReadManyFor(ctx context.Context, bare [][]byte, at hlc.Timestamp, 
 	if at, err = db.observeKeys(ctx, wanted); err != nil {
 		return nil, 0, err
 	}
-	rows, err := db.readWithin(ctx, wanted, at, makeRoom)
+	rows, err := db.readWithin(WithPresentTime(ctx), wanted, at, makeRoom)
 	return rows, at, ifAhead(err, at)
 }
 

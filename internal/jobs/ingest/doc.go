@@ -28,7 +28,7 @@
 //   - I9: An import commits only in the run that began it, and not after the cluster's own tables have lost history,
 //     unless its commit has already taken effect.
 //   - I10: From a restore's reservation until its promise, a range tells no reader that a key of the target is absent,
-//     unless it reads as of an earlier time.
+//     unless it reads as of an earlier time. A read of the present that took its time before the commit is never told so.
 //   - I11: An import's deletion hides nothing until the import commits, and a purge's hides nothing that was written
 //     after the purge's time.
 //   - I12: An import that wants its keys unchanged since a time fails if a range finds one written later, or no longer

@@ -218,3 +218,35 @@ func TestScanOverHTTPThatResumesAfterARestoreDoesNotPassOverItsRows(t *testing.T
 	require.NoError(t, err)
 	require.Contains(t, string(answer), "span_busy")
 }
+
+// I10: that is how the TypeScript client's transactions read.
+func TestGetsOfATransactionOverHTTPDoNotPassOverARestoresRows(t *testing.T) {
+	t.Parallel()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	c := start(t, 1, blobtest.NewFaulty(blobtest.NewMemory().Open), func(cfg *server.Config) { cfg.HTTP = listener })
+	c.write(state{"a": "old"})
+	c.backUp()
+	job, reading := c.stalledRestore()
+	during := uint64(c.now("").at)
+	reading.open()
+	require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
+
+	get := func(keys, ofPresent string) string {
+		body := strings.NewReader(fmt.Sprintf(`{%s,"as_of":"%d"}`, keys, during))
+		req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+listener.Addr().String()+"/v1/get", body)
+		require.NoError(t, err)
+		req.Header.Set("Content-Type", "application/json")
+		req.Header.Set("Waybill-Of-Present", ofPresent)
+		resp, err := http.DefaultClient.Do(req)
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		answer, err := io.ReadAll(resp.Body)
+		require.NoError(t, err)
+		return string(answer)
+	}
+	for _, keys := range []string{`"key":"m/a"`, `"keys":[{"key":"a"},{"key":"m/a"}]`} {
+		require.Contains(t, get(keys, "1"), "span_busy")
+		require.NotContains(t, get(keys, ""), "span_busy", "the past stays readable")
+	}
+}

@@ -144,10 +144,21 @@ func TestBackupsChangesPassAStopOfAllNodesOnlyByACursorOrUnproven(t *testing.T) 
 	}
 }
 
-func TestGetsOfAnEmptyClustersPresentLeaveItsFirstLoadReadable(t *testing.T) {
+func TestGetsOfAnEmptyClustersPastLeaveItsFirstLoadReadable(t *testing.T) {
 	if known.Issue(t, "A standby that was often read while empty refuses the time of its first load", `the time is refused`) {
 		return
 	}
+	primary := seeded(t, 1)
+	end := primary.backUp().End
+	c := start(t, 1, primary.blobs)
+	for range command.MostReadEmpty {
+		require.ErrorIs(t, failureOf(c.db.AsOf(c.now("").at).Get(t.Context(), []byte("a"))), waybill.ErrNotFound)
+	}
+	c.takeOver(t.Context())
+	require.NoError(t, failureOf(c.resume(end)), "the time is refused")
+}
+
+func TestGetsOfAnEmptyClustersPresentLeaveItsFirstLoadReadable(t *testing.T) {
 	primary := seeded(t, 1)
 	end := primary.backUp().End
 	c := start(t, 1, primary.blobs)

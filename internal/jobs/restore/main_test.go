@@ -9,6 +9,7 @@ import (
 func TestMain(m *testing.M) {
 	simulate.Main(m,
 		// These use real sockets.
+		"TestGetsOfATransactionOverHTTPDoNotPassOverARestoresRows",
 		"TestScanOverHTTPThatResumesAfterARestoreDoesNotPassOverItsRows",
 		"TestScanThatBeganDuringARestoreDoesNotPassOverItsRows",
 		"TestNoNodeIsReadyWhileAllKeysAreRestored",

@@ -1,15 +1,18 @@
 package restore_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/node/server"
+	"github.com/tallowmere/waybill/internal/node/server/servertest"
 )
 
 // twoHistories returns a time at which the chain has k=first, and what replaces the chain with one of the same cluster that has k=shared then.
@@ -80,4 +83,31 @@ func TestSnapshotEndsWithTheServerOfItsBackupIfThatComesBackOnAnotherHistory(t *
 	replace()
 	defer serve().Close()
 	require.ErrorIs(t, answerOf(snapshot.Get(ctx, []byte("k"))).err, waybill.ErrConflict)
+}
+
+func TestServedBackupDoesNotGoBackWhenItsLastLinkIsLost(t *testing.T) {
+	t.Parallel()
+	c, ctx, key := startSingle(t), t.Context(), []byte("k")
+	c.write(state{"k": "packed"})
+	earlier, shorter := c.backUp().End, c.copyOfStorage()
+	c.write(state{"k": "delivered"})
+	c.backUp()
+	whole, served := c.copyOfStorage(), c.serve(0)
+	c.Stop(0)
+	delivers := func() bool {
+		value, err := served.Get(ctx, key)
+		assert.NotEqual(t, "packed", string(value))
+		assert.NotErrorIs(t, err, waybill.ErrNotFound)
+		return err == nil
+	}
+	require.True(t, delivers())
+
+	kept := (&cluster{t: t, blobs: shorter}).objects("")
+	c.remove(slices.DeleteFunc(c.objects(""), func(name string) bool { return slices.Contains(kept, name) })...)
+	require.Eventually(t, func() bool { return !delivers() || t.Failed() }, servertest.Patience, 50*time.Millisecond)
+	require.ErrorIs(t, failureOf(served.Get(ctx, key)), waybill.ErrDamaged)
+	require.Equal(t, []string{"k=packed"}, pairs(t, served.AsOf(earlier).Scan(ctx, waybill.Prefix("k"))))
+
+	c.replaceStorage(whole)
+	require.Eventually(t, delivers, servertest.Patience, 50*time.Millisecond)
 }

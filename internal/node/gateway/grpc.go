@@ -88,7 +88,7 @@ func inRoom[T any](ctx context.Context, h *holding, call func(ctx context.Contex
 }
 
 func (s *service) Get(ctx context.Context, req *api.GetRequest) (*api.GetResponse, error) {
-	return holdingOf(ctx).get(ctx, req, s.readerFor(ctx))
+	return holdingOf(ctx).get(markPresentTime(ctx), req, s.readerFor(ctx))
 }
 
 // keyReader is kv.DB.ReadFor, which takes a read of the present for the first of a transaction, or else ReadAlone.
@@ -99,6 +99,17 @@ const anyTimeHeader = "waybill-any-time"
 
 func takesAnyTime(ctx context.Context) bool {
 	return slices.Contains(metadata.ValueFromIncomingContext(ctx, anyTimeHeader), "1")
+}
+
+// ofPresentHeader says that a get's time is only the present at which its transaction began.
+// It is no field, so that an older node serves such a get as it did before.
+const ofPresentHeader = "waybill-of-present"
+
+func markPresentTime(ctx context.Context) context.Context {
+	if slices.Contains(metadata.ValueFromIncomingContext(ctx, ofPresentHeader), "1") {
+		return kv.WithPresentTime(ctx)
+	}
+	return ctx
 }
 
 func (s *service) readerFor(ctx context.Context) keyReader {

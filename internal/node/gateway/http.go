@@ -140,7 +140,8 @@ func (h *holding) httpGet(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.get(r.Context(), req, h.readerFor(withHeaders(r)))
+	ctx := withHeaders(r)
+	resp, err := h.get(markPresentTime(ctx), req, h.readerFor(ctx))
 	if err != nil {
 		return err
 	}

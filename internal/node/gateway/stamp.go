@@ -39,5 +39,9 @@ func markUnnamed(ctx context.Context, stamp string, readTimestamp hlc.Timestamp)
 
 // withHeaders returns a request's context, with the headers that count where a gRPC call has them.
 func withHeaders(r *http.Request) context.Context {
-	return metadata.NewIncomingContext(r.Context(), metadata.MD{clusterid.Header: r.Header.Values(clusterid.Header), anyTimeHeader: r.Header.Values(anyTimeHeader)})
+	headers := metadata.MD{}
+	for _, name := range []string{clusterid.Header, anyTimeHeader, ofPresentHeader} {
+		headers[name] = r.Header.Values(name)
+	}
+	return metadata.NewIncomingContext(r.Context(), headers)
 }

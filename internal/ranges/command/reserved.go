@@ -7,10 +7,23 @@ import (
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
+// ReservedBy reports whether the import is a restore that had reserved its keys at a time.
+func (imp *Import) ReservedBy(ts hlc.Timestamp) bool { return imp.Reserves() && imp.Opened <= ts }
+
+// LastRestored returns the latest time at which a restore that reserved its keys has committed, or zero.
+func (s *State) LastRestored() (last hlc.Timestamp) {
+	for _, imp := range s.Imports {
+		if imp.Reserves() && imp.Phase == Import_COMMITTED {
+			last = max(last, imp.Timestamp)
+		}
+	}
+	return last
+}
+
 // RestoredOver returns a restore that had reserved some of the keys at a time, and has committed since, or nil.
 func (s *State) RestoredOver(keys span.Span, ts hlc.Timestamp) *Import {
 	for _, imp := range s.Imports {
-		if imp.Reserves() && imp.Phase == Import_COMMITTED && imp.Opened <= ts && ts < imp.Timestamp && imp.overlaps(keys.Start, keys.End) {
+		if imp.ReservedBy(ts) && imp.Phase == Import_COMMITTED && ts < imp.Timestamp && imp.overlaps(keys.Start, keys.End) {
 			return imp
 		}
 	}

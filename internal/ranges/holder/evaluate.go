@@ -167,7 +167,7 @@ func (h *committer) execute(e *evaluation) ([]*wire.Row, error) {
 		}
 		v, err := h.env.Engine.Reads(e.brief).Get(key, hlc.Max, e.state.Committed)
 		if err == nil && absent(v) {
-			err = h.checkFilled(e.state, span.Span{Start: key}, hlc.Max)
+			err = checkFilled(e.state, span.Span{Start: key}, hlc.Max)
 		}
 		return &wire.Row{Key: key, Value: v.Value, Timestamp: v.Timestamp, Deleted: v.Deleted}, err
 	})

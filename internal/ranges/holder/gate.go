@@ -38,6 +38,9 @@ type gate struct {
 	// frozen, promised and merged are as in the state.
 	frozen, promised bool
 	merged           uint64
+	// unplain and restored are the state's Unplain and LastRestored.
+	unplain  span.Set
+	restored hlc.Timestamp
 	// standby is the state's, until that has ended.
 	standby *command.Standby
 	// eras is the state's.
@@ -66,6 +69,7 @@ type gate struct {
 func (g *gate) open(state *command.State, backers Backers) {
 	g.state, g.backers, g.cover = state, backers, lease.Cover{}
 	g.frozen, g.promised, g.merged = state.FrozenFor != 0, state.HasPromised(), state.Merged
+	g.unplain, g.restored = state.Unplain(), state.LastRestored()
 	g.standby, g.eras, g.stores = state.AsStandby(), state.Eras(), g.storesRoom[:0]
 	for _, r := range state.Range.Replicas {
 		g.stores = append(g.stores, r.Store)

@@ -55,14 +55,15 @@ func NewHedge(env *Env, m command.Machine, records *txn.Records, req *wire.Reque
 	h.open(m.State, nil)
 	named := cmp.Or(req.Get.GetTimestamp(), req.Scan.GetTimestamp())
 	hedge.reading = h.begin(req, cmp.Or(named, floor))
-	r, sees := hedge.reading, seesUpTo(named, 0)
+	r := hedge.reading
 	switch {
-	case !addresses(req, h.bounds) || h.frozen || h.standby != nil:
+	case !addresses(req, h.bounds) || !h.isPlain(r.span):
+	case h.checkTimes(&Call{Request: req}) != nil:
+	// The rest is what only a holder can do: choose a standby's present, note a loss, go above the floor, and wait.
+	case h.standby != nil:
 	case env.LostUntil != nil && !m.State.HasNotedLoss(env.LostUntil(m.State.Range)):
 	case named > floor || named != 0 && named < m.State.Oldest:
-	case h.checkTimes(&Call{Request: req}) != nil:
-	case m.State.Awaits(r.span.Start, r.span.End, sees):
-	case partMayWrite(records, r, sees):
+	case partMayWrite(records, r, seesUpTo(req)):
 	default:
 		return hedge
 	}

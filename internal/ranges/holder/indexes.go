@@ -114,7 +114,7 @@ func (h *core) checkWhole(id uint64, at hlc.Timestamp) error {
 func (h *core) checkRowsFilled(req *wire.Request) error {
 	scan := req.Scan
 	imp := h.state.Undecided(req.Key, req.End, func(imp *command.Import) bool {
-		if imp.Fills == nil || imp.Opened > seesUpTo(scan.Timestamp, scan.UncertainUntil) {
+		if imp.Fills == nil || imp.Opened > seesUpTo(req) {
 			return false
 		}
 		return len(scan.OfRows) == 0 || slices.ContainsFunc(scan.OfRows, func(rows *wire.Span) bool { return rows.Span().Overlaps(imp.Fills.Span()) })

@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/rows"
+	"github.com/tallowmere/waybill/internal/base/span"
 )
 
 // Peeker is what a batch of peeks shares: one reading of the clocks, and memory to work in.
@@ -34,7 +35,7 @@ func (h *Holder) Peek(p *Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok
 	p.request.Key, p.call = key, Call{Request: &p.request, Began: p.mono}
 	c.mu.Lock()
 	r, stop := reading{}, waitFor(c.admit(&p.request, p.now, p.mono))
-	if c.outdated() != nil {
+	if !c.isPlain(span.Span{Start: key}) {
 		stop = waitFor(again)
 	}
 	if !stop.stops() {
@@ -46,9 +47,6 @@ func (h *Holder) Peek(p *Peeker, key []byte) (v rows.Entry, at hlc.Timestamp, ok
 	}
 	if v, ok = c.env.Engine.Peek(key, p.value[:0], r.at, r.state.Committed); ok {
 		p.value = v.Value
-	}
-	if ok && absent(v) {
-		ok = c.checkFilled(r.state, r.span, hlc.Max) == nil
 	}
 	return v, r.at, ok && c.version.Load() == r.version
 }

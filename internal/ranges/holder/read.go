@@ -100,9 +100,6 @@ func (h *reader) lookUp(c *Call, r reading, until hlc.Timestamp, written *wire.R
 		}
 		return h.finish(c, r, uncertain(e.Timestamp), err)
 	}
-	if err == nil && absent(e) {
-		err = h.checkFilled(r.state, r.span, seesUpTo(get.Timestamp, get.UncertainUntil))
-	}
 	c.valueBytes = len(e.Value)
 	// One allocation instead of three, on the most used path.
 	reply := &struct {
@@ -118,6 +115,9 @@ func (h *reader) lookUp(c *Call, r reading, until hlc.Timestamp, written *wire.R
 		reply.response.Rows = reply.rows[:]
 	} else {
 		reply.response.Oldest = r.state.Oldest
+	}
+	if absent(e) {
+		return h.tell(c, r, r.span, &reply.response, err)
 	}
 	return h.finish(c, r, &reply.response, err)
 }
@@ -172,17 +172,14 @@ func (h *reader) page(c *Call, r reading, lock *txn.SpanLock, maxBytes, maxScann
 	if lock != nil {
 		h.narrow(lock, covered)
 	}
-	if err == nil && !scan.Survey {
-		err = h.checkFilled(r.state, toldOf(covered, scan, page.Rows), seesUpTo(scan.Timestamp, scan.UncertainUntil))
-	}
-	if err == nil && scan.OfPresent {
-		err = checkNotOvertaken(r.state, toldOf(covered, scan, page.Rows), r.at)
-	}
 	response := &wire.Response{Timestamp: r.at, Rows: page.Rows, Counted: page.Counted, Resume: resume(req, r.span, page.Resume), Bound: r.state.Range.End}
 	if scan.Reverse {
 		response.Bound = r.state.Range.Start
 	}
-	return h.finish(c, r, response, err)
+	if scan.Survey {
+		return h.finish(c, r, response, err)
+	}
+	return h.tell(c, r, toldOf(covered, scan, page.Rows), response, err)
 }
 
 func (h *reader) observe(c *Call) Wait {
@@ -214,12 +211,9 @@ func (h *reader) history(c *Call) Wait {
 		return c.conclude(v)
 	}
 	versions, below, err := h.env.Engine.History(req.Key, r.state.OldestIn(r.span), r.at, req.History.Below, h.env.PageBytes, r.state.Committed)
-	if err == nil {
-		err = h.checkFilled(r.state, r.span, seesUpTo(req.History.Timestamp, 0))
-	}
 	response := &wire.Response{Timestamp: r.at, Rows: versions, ResumeBelow: below}
 	if below != 0 {
 		response.Resume = req.Key
 	}
-	return h.finish(c, r, response, err)
+	return h.tell(c, r, r.span, response, err)
 }

@@ -26,10 +26,12 @@ type reading struct {
 	at      hlc.Timestamp
 	state   *command.State
 	version uint64
+	// restored is the gate's.
+	restored hlc.Timestamp
 }
 
 func (h *core) begin(req *wire.Request, at hlc.Timestamp) reading {
-	r := reading{span: span.Span{Start: req.Key}, at: at, state: h.state, version: h.version.Load()}
+	r := reading{span: span.Span{Start: req.Key}, at: at, state: h.state, version: h.version.Load(), restored: h.restored}
 	if len(req.End) > 0 {
 		r.span = req.Span().Intersect(h.state.Range.Span())
 	}
@@ -42,7 +44,7 @@ func (h *core) begin(req *wire.Request, at hlc.Timestamp) reading {
 func (h *core) track(c *Call, r reading, until hlc.Timestamp) verdict {
 	h.highWater.Record(r.at)
 	until = max(until, r.at)
-	if h.awaits(c, r.span.Start, r.span.End, until) {
+	if h.awaits(c, r.span.Start, r.span.End, h.awaitsImportsUpTo(c.Request, r.span, until)) {
 		return waitFor(soon)
 	}
 	if in := h.pending(c).PreparedWriter(r.span.Start, r.span.End, until); in != nil {

@@ -64,7 +64,7 @@ type view struct {
 
 // Open reads the manifests. It fails if there are none, or they do not cover a Present that is given.
 func Open(ctx context.Context, cfg Config) (*Backup, error) {
-	b := &Backup{Config: cfg, wanted: make(chan struct{}, 1), revoked: map[string]bool{}, seen: chain.Seen{}}
+	b := &Backup{Config: cfg, wanted: make(chan struct{}, 1), revoked: map[string]bool{}}
 	v := b.look(ctx, nil)
 	if v.failure != nil {
 		return nil, v.failure
@@ -103,18 +103,19 @@ func (b *Backup) look(ctx context.Context, last chain.Catalog) *view {
 	}
 	_ = catalog.EndAtPromotion(b.NeverStandby) // A read of the times that this cuts off is told why.
 	links := catalog.Links()
-	if len(links) == 0 {
-		v.catalog = catalog
-		return v
-	}
-	if maker := links[len(links)-1].Cluster; maker != cmp.Or(b.Cluster, maker) {
-		v.failure = api.Errorf(api.Code_REFUSED, "the URL now holds a backup of cluster %s, and not of %s: start the server again to read that", maker, b.Cluster)
-		return v
-	} else if b.Cluster == "" {
-		b.Cluster = maker
+	if len(links) > 0 {
+		maker := links[len(links)-1].Cluster
+		if b.Cluster == "" {
+			b.Cluster = maker
+		}
+		if maker != b.Cluster {
+			v.failure = api.Errorf(api.Code_REFUSED, "the URL now holds a backup of cluster %s, and not of %s: start the server again to read that", maker, b.Cluster)
+			return v
+		}
 	}
 	b.heedRevocations(links)
-	if err := b.seen.Add(catalog); err != nil {
+	catalog, err = b.seen.Add(catalog)
+	if err != nil {
 		v.failure = api.Errorf(api.Code_REFUSED, "%v: start the server again to read that", err)
 		return v
 	}
