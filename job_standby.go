@@ -25,7 +25,7 @@ type StandbyStatus struct {
 	Lag time.Duration
 	// Problem is why the last try to go on failed, or nil. The standby keeps trying.
 	Problem error
-	// Fenced says that the promotion has left a fence, which stops the primary's writes.
+	// Fenced says that the promotion has left a fence, which stops a primary that sees it, and that this is not known to have been taken back.
 	Fenced bool
 }
 
@@ -58,7 +58,7 @@ type PromoteOptions struct {
 func (db *DB) FencedAt() Timestamp { return Timestamp(db.router.FencedAt()) }
 
 // Unfence has a cluster that a switch or a fence has stopped take writes again, and reports whether it was stopped.
-// Call it only if no standby of this cluster takes writes, or is about to.
+// Call it only if each standby's state is "following", or it is kept from its clients until that is so.
 func (db *DB) Unfence(ctx context.Context) (lifted bool, err error) {
 	err = db.control.CallAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		resp, err := api.NewPrimaryClient(conn).Unfence(ctx, &api.UnfenceRequest{})
@@ -90,7 +90,8 @@ func (db *DB) Standby(ctx context.Context) (StandbyStatus, error) {
 
 // PromoteStandby applies the backup to its end, and returns once the cluster takes writes. The cluster is then exactly the
 // primary as of the time that is returned. It fails with [ErrRefused] if that end cannot be read, or the [PromoteMode] does not fit
-// the primary, and the standby goes on. After [ErrOutcomeUnknown] the order may stand. A repeat is safe, and gives the same time.
+// the primary, and the standby goes on. An order ends within 20 s of its call, and with a stop of all nodes.
+// After [ErrOutcomeUnknown] it may have taken effect. A repeat is safe, and then gives the same time.
 func (db *DB) PromoteStandby(ctx context.Context, o PromoteOptions) (Timestamp, error) {
 	mode := cmp.Or(api.PromoteStandbyRequest_Mode(o.Mode), api.PromoteStandbyRequest_TAKEOVER)
 	return stamped(db.control.PromoteStandby(ctx, &api.PromoteStandbyRequest{Order: api.NewJobID(), AsApplied: o.AsApplied, Expect: o.Expect, Mode: mode}))
@@ -116,7 +117,7 @@ type Rejoined struct {
 
 // Rejoin makes an old primary or a promoted standby follow the backup at a URL, without loading it. It stops the cluster's writes, takes
 // the cluster back to the last time that the two share, and returns once it follows. The cluster's own backups and schedules of them end.
-// It fails with [ErrRefused] if it cannot prove that time. After any other failure, repeat it, or end the stop with [DB.Unfence].
+// It fails with [ErrRefused] if it cannot prove that time. After any other failure, repeat it. A drilled standby may call [DB.Unfence] instead.
 func (db *DB) Rejoin(ctx context.Context, url string, o RejoinOptions) (Rejoined, error) {
 	r, err := db.control.Rejoin(ctx, url, o.Save != nil, func(r *api.Rejoin) error { return db.saveGivenUp(ctx, r, o.Save) })
 	return Rejoined{Job: JobID(r.Job), Shared: Timestamp(r.Shared), GivenUp: r.GivenUp, Repeated: r.Repeated}, err

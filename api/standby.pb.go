@@ -90,6 +90,7 @@ const (
 	// It has no time to show yet.
 	StandbyStatus_LOADING   StandbyStatus_State = 1
 	StandbyStatus_FOLLOWING StandbyStatus_State = 2
+	// An order is under way, or one has been broken off just before its end.
 	StandbyStatus_PROMOTING StandbyStatus_State = 3
 	StandbyStatus_PROMOTED  StandbyStatus_State = 4
 )
@@ -588,7 +589,7 @@ type StandbyStatus struct {
 	Lag int64 `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
 	// Why the last try to go on failed. The standby keeps trying.
 	Problem *Error `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
-	// Once promoted: the backup has a fence, which stops the primary's writes.
+	// Once promoted: it has left a fence, which stops a primary that sees it, and that is not known to have been taken back.
 	Fenced        bool `protobuf:"varint,7,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,7 +38,7 @@ type StandbyClient interface {
 	// GetStandby fails with NOT_FOUND if the cluster neither is a standby nor was one.
 	GetStandby(ctx context.Context, in *GetStandbyRequest, opts ...grpc.CallOption) (*StandbyStatus, error)
 	// PromoteStandby orders a promotion, and returns at once. Repeat it until the state is PROMOTED, or it fails with
-	// the reason why the order was refused.
+	// the reason why the order was refused. An order ends if it is not repeated for 15 s, or if all nodes stop.
 	PromoteStandby(ctx context.Context, in *PromoteStandbyRequest, opts ...grpc.CallOption) (*StandbyStatus, error)
 }
 
@@ -103,7 +103,7 @@ type StandbyServer interface {
 	// GetStandby fails with NOT_FOUND if the cluster neither is a standby nor was one.
 	GetStandby(context.Context, *GetStandbyRequest) (*StandbyStatus, error)
 	// PromoteStandby orders a promotion, and returns at once. Repeat it until the state is PROMOTED, or it fails with
-	// the reason why the order was refused.
+	// the reason why the order was refused. An order ends if it is not repeated for 15 s, or if all nodes stop.
 	PromoteStandby(context.Context, *PromoteStandbyRequest) (*StandbyStatus, error)
 	mustEmbedUnimplementedStandbyServer()
 }

@@ -36,7 +36,7 @@ const (
 	Word_STOPPED Word_Kind = 4
 	// Either: the order has come to nothing.
 	Word_CALLED_OFF Word_Kind = 5
-	// Standby: it takes over. Only an operator's order to the primary follows this.
+	// Standby: it takes over. Another FENCE follows this, or the primary's CALLED_OFF once an operator has unfenced it.
 	Word_FENCE Word_Kind = 6
 )
 
@@ -99,7 +99,7 @@ type Word struct {
 	// The primary's ID and public key, as in the links that the standby has followed.
 	Primary string `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`
 	Key     []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	// The standby's ID, and its order to promote.
+	// The standby's ID, and its attempt at a promotion.
 	Standby string `protobuf:"bytes,5,opt,name=standby,proto3" json:"standby,omitempty"`
 	Order   uint64 `protobuf:"fixed64,6,opt,name=order,proto3" json:"order,omitempty"`
 	// ASK: the primary is to make a link too. ALIVE names its job, and the next ASK repeats that until the link is made.
@@ -110,7 +110,13 @@ type Word struct {
 	// FENCE: it follows STOPPED, so the standby has all of the primary's writes.
 	Whole bool `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`
 	// CALLED_OFF: why.
-	Reason        string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The standby uses the word in that attempt only. One before protocol 8 does not say so, and may use it at any later time.
+	Once bool `protobuf:"varint,12,opt,name=once,proto3" json:"once,omitempty"`
+	// FENCE: it only repeats the fence that this earlier attempt has left, and asks whether the primary is still stopped.
+	Repeats uint64 `protobuf:"fixed64,13,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// With repeats: the primary answers that it is. whole then says that it has no commit after end.
+	Confirmed     bool `protobuf:"varint,14,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +228,27 @@ func (x *Word) GetReason() string {
 	return ""
 }
 
+func (x *Word) GetOnce() bool {
+	if x != nil {
+		return x.Once
+	}
+	return false
+}
+
+func (x *Word) GetRepeats() uint64 {
+	if x != nil {
+		return x.Repeats
+	}
+	return 0
+}
+
+func (x *Word) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 // Released says that the primary has given up its hold on the URL, and looks for no word there until its next link.
 type Released struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -272,7 +299,7 @@ var File_api_chainpb_handover_proto protoreflect.FileDescriptor
 
 const file_api_chainpb_handover_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/chainpb/handover.proto\x12\rwaybill.chain\"\xf5\x02\n" +
+	"\x1aapi/chainpb/handover.proto\x12\rwaybill.chain\"\xc1\x03\n" +
 	"\x04Word\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.waybill.chain.Word.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -286,7 +313,10 @@ const file_api_chainpb_handover_proto_rawDesc = "" +
 	"\x03end\x18\t \x01(\x06R\x03end\x12\x14\n" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x16\n" +
-	"\x06reason\x18\v \x01(\tR\x06reason\"Z\n" +
+	"\x06reason\x18\v \x01(\tR\x06reason\x12\x12\n" +
+	"\x04once\x18\f \x01(\bR\x04once\x12\x18\n" +
+	"\arepeats\x18\r \x01(\x06R\arepeats\x12\x1c\n" +
+	"\tconfirmed\x18\x0e \x01(\bR\tconfirmed\"Z\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06FOLLOW\x10\x00\x12\a\n" +

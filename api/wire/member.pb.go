@@ -741,8 +741,9 @@ type Gossip struct {
 	// For how many milliseconds some node has always been running, as far as the sender knows. It is never saved.
 	RunningMs uint64 `protobuf:"varint,20,opt,name=running_ms,json=runningMs,proto3" json:"running_ms,omitempty"`
 	// The cluster's run, if the sender has one, and whether it is about to draw one. Neither is ever saved.
-	Run           *Run `protobuf:"bytes,21,opt,name=run,proto3" json:"run,omitempty"`
-	Drawing       bool `protobuf:"varint,22,opt,name=drawing,proto3" json:"drawing,omitempty"`
+	Run           *Run       `protobuf:"bytes,21,opt,name=run,proto3" json:"run,omitempty"`
+	Drawing       bool       `protobuf:"varint,22,opt,name=drawing,proto3" json:"drawing,omitempty"`
+	Fences        *FenceNews `protobuf:"bytes,23,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +867,13 @@ func (x *Gossip) GetDrawing() bool {
 		return x.Drawing
 	}
 	return false
+}
+
+func (x *Gossip) GetFences() *FenceNews {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
 }
 
 // Run lasts from a start of the cluster until all its nodes are down at once.
@@ -1635,7 +1643,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
-	"\bDRAINING\x10\x01\"\xc4\x03\n" +
+	"\bDRAINING\x10\x01\"\xf5\x03\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.waybill.wire.MemberR\amembers\x12\x18\n" +
@@ -1651,7 +1659,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\n" +
 	"running_ms\x18\x14 \x01(\x04R\trunningMs\x12#\n" +
 	"\x03run\x18\x15 \x01(\v2\x11.waybill.wire.RunR\x03run\x12\x18\n" +
-	"\adrawing\x18\x16 \x01(\bR\adrawingJ\x04\b\x03\x10\x04\"A\n" +
+	"\adrawing\x18\x16 \x01(\bR\adrawing\x12/\n" +
+	"\x06fences\x18\x17 \x01(\v2\x17.waybill.wire.FenceNewsR\x06fencesJ\x04\b\x03\x10\x04\"A\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x06R\x05began\x12\x14\n" +
@@ -1755,6 +1764,7 @@ var file_api_wire_member_proto_goTypes = []any{
 	(*api.CallerRule)(nil),   // 21: waybill.v1.CallerRule
 	(*Span)(nil),             // 22: waybill.wire.Span
 	(*LogPosition)(nil),      // 23: waybill.wire.LogPosition
+	(*FenceNews)(nil),        // 24: waybill.wire.FenceNews
 }
 var file_api_wire_member_proto_depIdxs = []int32{
 	17, // 0: waybill.wire.Policy.settings:type_name -> waybill.wire.Policy.SettingsEntry
@@ -1772,24 +1782,25 @@ var file_api_wire_member_proto_depIdxs = []int32{
 	9,  // 12: waybill.wire.Gossip.jumps:type_name -> waybill.wire.ClockJump
 	9,  // 13: waybill.wire.Gossip.stops:type_name -> waybill.wire.ClockJump
 	8,  // 14: waybill.wire.Gossip.run:type_name -> waybill.wire.Run
-	10, // 15: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
-	10, // 16: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
-	7,  // 17: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
-	7,  // 18: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
-	7,  // 19: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
-	11, // 20: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
-	13, // 21: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
-	2,  // 22: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
-	7,  // 23: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
-	7,  // 24: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
-	12, // 25: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
-	14, // 26: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
-	3,  // 27: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
-	23, // [23:28] is the sub-list for method output_type
-	18, // [18:23] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 15: waybill.wire.Gossip.fences:type_name -> waybill.wire.FenceNews
+	10, // 16: waybill.wire.IdentifyRequest.roll:type_name -> waybill.wire.Roll
+	10, // 17: waybill.wire.IdentifyResponse.roll:type_name -> waybill.wire.Roll
+	7,  // 18: waybill.wire.JoinResponse.table:type_name -> waybill.wire.Gossip
+	7,  // 19: waybill.wire.Members.Exchange:input_type -> waybill.wire.Gossip
+	7,  // 20: waybill.wire.Members.Greet:input_type -> waybill.wire.Gossip
+	11, // 21: waybill.wire.Enrolment.Identify:input_type -> waybill.wire.IdentifyRequest
+	13, // 22: waybill.wire.Enrolment.Join:input_type -> waybill.wire.JoinRequest
+	2,  // 23: waybill.wire.Maintenance.Gauge:input_type -> waybill.wire.GaugeRequest
+	7,  // 24: waybill.wire.Members.Exchange:output_type -> waybill.wire.Gossip
+	7,  // 25: waybill.wire.Members.Greet:output_type -> waybill.wire.Gossip
+	12, // 26: waybill.wire.Enrolment.Identify:output_type -> waybill.wire.IdentifyResponse
+	14, // 27: waybill.wire.Enrolment.Join:output_type -> waybill.wire.JoinResponse
+	3,  // 28: waybill.wire.Maintenance.Gauge:output_type -> waybill.wire.GaugeResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_member_proto_init() }

@@ -76,7 +76,7 @@ func (x Stop_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Stop_Phase.Descriptor instead.
 func (Stop_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_api_wire_standby_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // StandbyPolicy names the job that last made the cluster a standby.
@@ -99,7 +99,9 @@ type StandbyPolicy struct {
 	// Set if the job has taken a cluster with rows back. It cannot be undone.
 	Rejoin *api.Rejoin `protobuf:"bytes,10,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
 	// Where in its backup the cluster was at the rejoin or, once that is set, at promoted.
-	Place         *StandbyCheckpoint `protobuf:"bytes,11,opt,name=place,proto3" json:"place,omitempty"`
+	Place *StandbyCheckpoint `protobuf:"bytes,11,opt,name=place,proto3" json:"place,omitempty"`
+	// Set with order, from protocol 8 on.
+	Attempt       *OrderAttempt `protobuf:"bytes,12,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,140 @@ func (x *StandbyPolicy) GetPlace() *StandbyCheckpoint {
 	return nil
 }
 
+func (x *StandbyPolicy) GetAttempt() *OrderAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// OrderAttempt is the time for which an order to promote is good.
+type OrderAttempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is in the words that are said for the order. An order that is stored again gets another.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The run of the standby in which the order was given.
+	Run uint64 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// The deadline, which the caller puts off for as long as it waits.
+	Until         uint64 `protobuf:"fixed64,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderAttempt) Reset() {
+	*x = OrderAttempt{}
+	mi := &file_api_wire_standby_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderAttempt) ProtoMessage() {}
+
+func (x *OrderAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_standby_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderAttempt.ProtoReflect.Descriptor instead.
+func (*OrderAttempt) Descriptor() ([]byte, []int) {
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OrderAttempt) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OrderAttempt) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *OrderAttempt) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+// FenceNews is what a node must know of fences before it takes a write. It travels with the run, and is never saved.
+type FenceNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The URLs that the cluster backs up to, each with the key of its chain, and when those were read.
+	Urls     map[string][]byte `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	UrlsRead uint64            `protobuf:"fixed64,2,opt,name=urls_read,json=urlsRead,proto3" json:"urls_read,omitempty"`
+	// The latest fence that a node has seen while its policy had no stop. Its since is the time of that.
+	Seen          *Stop `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceNews) Reset() {
+	*x = FenceNews{}
+	mi := &file_api_wire_standby_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceNews) ProtoMessage() {}
+
+func (x *FenceNews) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_standby_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceNews.ProtoReflect.Descriptor instead.
+func (*FenceNews) Descriptor() ([]byte, []int) {
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FenceNews) GetUrls() map[string][]byte {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
+func (x *FenceNews) GetUrlsRead() uint64 {
+	if x != nil {
+		return x.UrlsRead
+	}
+	return 0
+}
+
+func (x *FenceNews) GetSeen() *Stop {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 // Stop is the latest time that a primary stopped its writes for a standby.
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -234,7 +370,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_api_wire_standby_proto_msgTypes[1]
+	mi := &file_api_wire_standby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +382,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_standby_proto_msgTypes[1]
+	mi := &file_api_wire_standby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +395,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_api_wire_standby_proto_rawDescGZIP(), []int{1}
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stop) GetPhase() Stop_Phase {
@@ -333,7 +469,7 @@ type StandbyCheckpoint struct {
 	// As in the first link.
 	Cluster string `protobuf:"bytes,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Key     []byte `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
-	// It takes over at applied, whatever happens.
+	// It follows no further, and takes over at applied under an order that is still good.
 	Promoting bool       `protobuf:"varint,9,opt,name=promoting,proto3" json:"promoting,omitempty"`
 	Problem   *api.Error `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Set with promoting: where the cluster's own times begin.
@@ -362,7 +498,7 @@ type StandbyCheckpoint struct {
 
 func (x *StandbyCheckpoint) Reset() {
 	*x = StandbyCheckpoint{}
-	mi := &file_api_wire_standby_proto_msgTypes[2]
+	mi := &file_api_wire_standby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +510,7 @@ func (x *StandbyCheckpoint) String() string {
 func (*StandbyCheckpoint) ProtoMessage() {}
 
 func (x *StandbyCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_standby_proto_msgTypes[2]
+	mi := &file_api_wire_standby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +523,7 @@ func (x *StandbyCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyCheckpoint.ProtoReflect.Descriptor instead.
 func (*StandbyCheckpoint) Descriptor() ([]byte, []int) {
-	return file_api_wire_standby_proto_rawDescGZIP(), []int{2}
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StandbyCheckpoint) GetComplete() uint64 {
@@ -543,7 +679,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_api_wire_standby_proto_msgTypes[3]
+	mi := &file_api_wire_standby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +691,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_api_wire_standby_proto_msgTypes[3]
+	mi := &file_api_wire_standby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +704,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_api_wire_standby_proto_rawDescGZIP(), []int{3}
+	return file_api_wire_standby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mirror) GetSince() uint64 {
@@ -589,7 +725,7 @@ var File_api_wire_standby_proto protoreflect.FileDescriptor
 
 const file_api_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x1aapi/chainpb/handover.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xae\x03\n" +
+	"\x16api/wire/standby.proto\x12\fwaybill.wire\x1a\x17api/chainpb/chain.proto\x1a\x1aapi/chainpb/handover.proto\x1a\x0fapi/error.proto\x1a\x11api/standby.proto\"\xe4\x03\n" +
 	"\rStandbyPolicy\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x06R\acreated\x12\x10\n" +
@@ -602,7 +738,19 @@ const file_api_wire_standby_proto_rawDesc = "" +
 	"\x05fence\x18\t \x01(\v2\x13.waybill.chain.WordR\x05fence\x12*\n" +
 	"\x06rejoin\x18\n" +
 	" \x01(\v2\x12.waybill.v1.RejoinR\x06rejoin\x125\n" +
-	"\x05place\x18\v \x01(\v2\x1f.waybill.wire.StandbyCheckpointR\x05place\"\xa6\x02\n" +
+	"\x05place\x18\v \x01(\v2\x1f.waybill.wire.StandbyCheckpointR\x05place\x124\n" +
+	"\aattempt\x18\f \x01(\v2\x1a.waybill.wire.OrderAttemptR\aattempt\"F\n" +
+	"\fOrderAttempt\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x06R\x05until\"\xc0\x01\n" +
+	"\tFenceNews\x125\n" +
+	"\x04urls\x18\x01 \x03(\v2!.waybill.wire.FenceNews.UrlsEntryR\x04urls\x12\x1b\n" +
+	"\turls_read\x18\x02 \x01(\x06R\burlsRead\x12&\n" +
+	"\x04seen\x18\x03 \x01(\v2\x12.waybill.wire.StopR\x04seen\x1a7\n" +
+	"\tUrlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa6\x02\n" +
 	"\x04Stop\x12.\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x18.waybill.wire.Stop.PhaseR\x05phase\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x16\n" +
@@ -665,43 +813,49 @@ func file_api_wire_standby_proto_rawDescGZIP() []byte {
 }
 
 var file_api_wire_standby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_wire_standby_proto_goTypes = []any{
 	(Stop_Phase)(0),                   // 0: waybill.wire.Stop.Phase
 	(*StandbyPolicy)(nil),             // 1: waybill.wire.StandbyPolicy
-	(*Stop)(nil),                      // 2: waybill.wire.Stop
-	(*StandbyCheckpoint)(nil),         // 3: waybill.wire.StandbyCheckpoint
-	(*Mirror)(nil),                    // 4: waybill.wire.Mirror
-	(*api.PromoteStandbyRequest)(nil), // 5: waybill.v1.PromoteStandbyRequest
-	(*api.Error)(nil),                 // 6: waybill.v1.Error
-	(*chainpb.Word)(nil),              // 7: waybill.chain.Word
-	(*api.Rejoin)(nil),                // 8: waybill.v1.Rejoin
-	(*chainpb.Span)(nil),              // 9: waybill.chain.Span
-	(*chainpb.Tip)(nil),               // 10: waybill.chain.Tip
-	(*chainpb.Plan)(nil),              // 11: waybill.chain.Plan
+	(*OrderAttempt)(nil),              // 2: waybill.wire.OrderAttempt
+	(*FenceNews)(nil),                 // 3: waybill.wire.FenceNews
+	(*Stop)(nil),                      // 4: waybill.wire.Stop
+	(*StandbyCheckpoint)(nil),         // 5: waybill.wire.StandbyCheckpoint
+	(*Mirror)(nil),                    // 6: waybill.wire.Mirror
+	nil,                               // 7: waybill.wire.FenceNews.UrlsEntry
+	(*api.PromoteStandbyRequest)(nil), // 8: waybill.v1.PromoteStandbyRequest
+	(*api.Error)(nil),                 // 9: waybill.v1.Error
+	(*chainpb.Word)(nil),              // 10: waybill.chain.Word
+	(*api.Rejoin)(nil),                // 11: waybill.v1.Rejoin
+	(*chainpb.Span)(nil),              // 12: waybill.chain.Span
+	(*chainpb.Tip)(nil),               // 13: waybill.chain.Tip
+	(*chainpb.Plan)(nil),              // 14: waybill.chain.Plan
 }
 var file_api_wire_standby_proto_depIdxs = []int32{
-	5,  // 0: waybill.wire.StandbyPolicy.order:type_name -> waybill.v1.PromoteStandbyRequest
-	6,  // 1: waybill.wire.StandbyPolicy.refusal:type_name -> waybill.v1.Error
-	5,  // 2: waybill.wire.StandbyPolicy.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
-	7,  // 3: waybill.wire.StandbyPolicy.fence:type_name -> waybill.chain.Word
-	8,  // 4: waybill.wire.StandbyPolicy.rejoin:type_name -> waybill.v1.Rejoin
-	3,  // 5: waybill.wire.StandbyPolicy.place:type_name -> waybill.wire.StandbyCheckpoint
-	0,  // 6: waybill.wire.Stop.phase:type_name -> waybill.wire.Stop.Phase
-	7,  // 7: waybill.wire.Stop.word:type_name -> waybill.chain.Word
-	9,  // 8: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
-	10, // 9: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
-	6,  // 10: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
-	5,  // 11: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
-	9,  // 12: waybill.wire.StandbyCheckpoint.widened:type_name -> waybill.chain.Span
-	7,  // 13: waybill.wire.StandbyCheckpoint.fence:type_name -> waybill.chain.Word
-	8,  // 14: waybill.wire.StandbyCheckpoint.giving_up:type_name -> waybill.v1.Rejoin
-	11, // 15: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 0: waybill.wire.StandbyPolicy.order:type_name -> waybill.v1.PromoteStandbyRequest
+	9,  // 1: waybill.wire.StandbyPolicy.refusal:type_name -> waybill.v1.Error
+	8,  // 2: waybill.wire.StandbyPolicy.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
+	10, // 3: waybill.wire.StandbyPolicy.fence:type_name -> waybill.chain.Word
+	11, // 4: waybill.wire.StandbyPolicy.rejoin:type_name -> waybill.v1.Rejoin
+	5,  // 5: waybill.wire.StandbyPolicy.place:type_name -> waybill.wire.StandbyCheckpoint
+	2,  // 6: waybill.wire.StandbyPolicy.attempt:type_name -> waybill.wire.OrderAttempt
+	7,  // 7: waybill.wire.FenceNews.urls:type_name -> waybill.wire.FenceNews.UrlsEntry
+	4,  // 8: waybill.wire.FenceNews.seen:type_name -> waybill.wire.Stop
+	0,  // 9: waybill.wire.Stop.phase:type_name -> waybill.wire.Stop.Phase
+	10, // 10: waybill.wire.Stop.word:type_name -> waybill.chain.Word
+	12, // 11: waybill.wire.StandbyCheckpoint.scope:type_name -> waybill.chain.Span
+	13, // 12: waybill.wire.StandbyCheckpoint.reached:type_name -> waybill.chain.Tip
+	9,  // 13: waybill.wire.StandbyCheckpoint.problem:type_name -> waybill.v1.Error
+	8,  // 14: waybill.wire.StandbyCheckpoint.obeyed:type_name -> waybill.v1.PromoteStandbyRequest
+	12, // 15: waybill.wire.StandbyCheckpoint.widened:type_name -> waybill.chain.Span
+	10, // 16: waybill.wire.StandbyCheckpoint.fence:type_name -> waybill.chain.Word
+	11, // 17: waybill.wire.StandbyCheckpoint.giving_up:type_name -> waybill.v1.Rejoin
+	14, // 18: waybill.wire.Mirror.introduced:type_name -> waybill.chain.Plan
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_standby_proto_init() }
@@ -715,7 +869,7 @@ func file_api_wire_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_standby_proto_rawDesc), len(file_api_wire_standby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,3 +52,44 @@ This covers a start, at which it waits 3 s for the storage.
 The same holds for disks that are put back to before the first backup to the URL, which name no place to look, and for two standbys of a dead primary at two URLs, which share no file.
 
 **Tests.** `test/sim/switch_test.go` has writers that never stop on both clusters, and five faults at each of seven steps. `TestPrimarysRule` has the rule as a table.
+
+## An order is good for one attempt
+
+**Problem.** Testers lost acknowledged writes in a switch in four ways ([4002](../bugs/4002-switch-takes-old-offer.md), [4003](../bugs/4003-standby-promotes-itself.md)).
+The design above kept nothing but the words, so that any owner or repeat could go on from the last. But `standby unfence` works without the storage, so a word can be untrue while it is still the last.
+
+### What ends an order
+
+| Option | Outcome |
+|---|---|
+| Use only words with the order's number | Not enough. A standby that returns has the same order. And an order that has given way is stored again under its number, so each storing draws an ID of its own |
+| A fixed deadline | Not built. A standby that is far behind needs hours, and a deadline of hours ends nothing |
+| **A deadline of 20 s that the caller's repeats put off, and the run** | Chosen. Clients of all releases already repeat the order every 50 ms |
+
+While an order has had no answer, the state is `promoting`. So `following` is a condition for `unfence` that an operator can check, and it rests on no clock.
+
+### After an earlier fence
+
+| Option | Outcome |
+|---|---|
+| The standby takes its fence back, or asks afresh | Unsafe. An earlier owner of the job can do that after the promotion, and hide the fence from a primary that has yet to see it. The search finds that |
+| Refuse until the primary is unfenced | Not built. A repeat would fail for most of the time that a switch stops the writes |
+| **Say the fence again, as a question** | Chosen. Every release reads it as a fence. The primary stores the question in its policy before it answers, so a node that is cut off confirms nothing |
+
+### When it is decided
+
+The job saves that it follows no further, and half a second later opens the first range. That opening needs an order that is still good. Otherwise the standby waits, and a later order starts afresh with the primary.
+It cannot go back to following by itself, since its ranges have left that state. A drill and a rejoin take it there.
+
+A standby that is lost just after the opening looks the same from outside as one lost just before. No program can close that, so the manual has such a standby kept from its clients.
+
+### The search
+
+`fence/rule.go` and `fence/attempt.go` do no I/O. `fence/search_test.go` visits 2 million worlds of them in 6 s: up to three orders, two faults, one `unfence`, and two standbys.
+It finds each of nine flaws, of which six are the release's. It also found one in the first draft: a new owner opened on its predecessor's fence without having applied up to it.
+The loops around the two rules are modelled by hand, and the simulator tests those.
+
+### Beside the last release
+
+Its standby uses any old word, so an upgraded primary declines its switch, and takes back none of its fences. Its primary confirms no fence, so a switch after a broken one is refused there.
+A standby leaves no fence until its own upgrade is finished, since an earlier node could come to own the job.

@@ -216,6 +216,7 @@ func TestRejoinRefusesWhatItCannotProve(t *testing.T) {
 		require.NoError(t, site.put("drilled"))
 		_, _, err := site.tryRejoin(standbyURL, func() error { return errors.New("the disk is full") })
 		require.ErrorContains(t, err, "the disk is full")
+		require.NotContains(t, err.Error(), "unfence", "an old primary gets the same advice")
 		require.ErrorIs(t, site.put("stopped"), waybill.ErrReadOnly)
 		_, err = site.db.Rejoin(site.within(patience), standbyURL, waybill.RejoinOptions{Save: func(iter.Seq2[waybill.Event, error]) error { return nil }})
 		require.ErrorContains(t, err, "has not read all")

@@ -188,12 +188,18 @@ func TestSwitchLeavesOneWriterWhateverFailsAtAnyStep(t *testing.T) {
 						begun()
 						after.Wait()
 						t.Logf("the first order: %v", err)
-						if errors.Is(err, waybill.ErrRefused) {
+						switch {
+						case step == "fence_stays" && name == "standby_down":
+							require.ErrorContains(t, err, "the order is over")
+							w.requireNoPrimary()
+						case errors.Is(err, waybill.ErrRefused):
 							w.awaitWrites(false)
 							require.Empty(t, w.acknowledged(true))
+							fallthrough
+						case err != nil:
+							require.NoError(t, errors.Join(primary.awaitHealth(), site.awaitHealth()))
 						}
 						if err != nil {
-							require.NoError(t, errors.Join(primary.awaitHealth(), site.awaitHealth()))
 							at = site.promote(switching)
 						}
 						w.requireSwitched(at)
@@ -220,7 +226,9 @@ func TestStandbyThatIsTooLateForItsSwitchDoesNotTakeOver(t *testing.T) {
 			require.Contains(t, strings.Join(primary.status().Notes, ""), "is switching")
 			w.awaitWrites(false)
 			after.Wait()
-			site.awaitStandby(func(s waybill.StandbyStatus) bool { return s.State == "promoted" })
+			site.awaitFollowing()
+			w.awaitWrites(false)
+			require.Empty(t, w.acknowledged(true))
 			w.requireSwitched(site.promote(switching))
 		})
 	})

@@ -43,9 +43,10 @@ func (c Client) Rejoin(ctx context.Context, url string, canKeep bool, save func(
 	return result, leftStopped(err)
 }
 
+// leftStopped names no way to end the stop. That would leave two primaries if another cluster has taken over from this one.
 func leftStopped(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w. The cluster's writes may be stopped: order the rejoin again, or run 'waybill standby unfence'", err)
+	return fmt.Errorf("%w. The cluster's writes may be stopped: order the rejoin again, with another name for --given-up if that file has been made", err)
 }

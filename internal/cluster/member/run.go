@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/run"
 )
 
@@ -15,6 +16,7 @@ import (
 type runState struct {
 	known   atomic.Pointer[wire.Run]
 	drawing atomic.Bool
+	fences  atomic.Pointer[wire.FenceNews]
 	// These are readings of Table.mono. At usableFrom the node's clock has passed the run's beginning, so that the run gives
 	// no time before that. awakeUntil passes only if the process stands still.
 	usableFrom, awakeUntil atomic.Int64
@@ -51,7 +53,8 @@ func (t *Table) HearRun(news *wire.Gossip) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.disowns(news) {
-		t.hearAges(news) // The stop before a run comes with it.
+		t.hearAges(news)               // The stop before a run comes with it.
+		t.hearFences(news.GetFences()) // first, since a node goes by them once it has a run
 		t.adoptRun(news.GetRun())
 	}
 }
@@ -71,5 +74,8 @@ func (t *Table) adoptRun(r *wire.Run) {
 func (t *Table) withRun(news *wire.Gossip) *wire.Gossip {
 	news.Drawing = t.run.drawing.Load() // first, since a draw stores its run before it clears this
 	news.Run, news.RunningMs = t.run.known.Load(), uint64(t.RunningFor().Milliseconds())
+	if t.Has(protocol.Attempts) {
+		news.Fences = t.Fences()
+	}
 	return t.tellAges(news) // last, since a draw notes its stop before it stores its run
 }

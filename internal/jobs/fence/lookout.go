@@ -86,18 +86,14 @@ func (l *lookout) look(ctx context.Context) (_ *chainpb.Word, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if last.Number != l.last.GetNumber() && last.Kind != chainpb.Word_FOLLOW && last.Kind != chainpb.Word_FENCE {
+	if last.Number != l.last.GetNumber() && last.Kind != chainpb.Word_FOLLOW && (last.Kind != chainpb.Word_FENCE || last.Repeats != 0) {
 		l.heardAt = time.Now()
 	}
 	// A recovery may have given the cluster a new ID.
 	if l.last = last; last.Primary != l.Cluster && (len(last.Key) == 0 || !bytes.Equal(last.Key, *l.key.Load())) || spent(last, l.Gate.policy()) {
 		last = &chainpb.Word{}
 	}
-	if forbidsWrites(last) && l.Gate.policy().GetStop().GetPhase() == wire.Stop_LIFTED {
-		l.Gate.seen.CompareAndSwap(nil, stopFor(nil, l.url, last, l.DB.Router().Time()))
-	} else if seen.GetUrl() == l.url {
-		l.Gate.seen.CompareAndSwap(seen, nil)
-	}
+	l.Gate.see(seen, l.url, last, l.DB.Router().Time())
 	return last, nil
 }
 
@@ -107,15 +103,17 @@ func briefly(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // tend looks once, and takes the step that is due.
 func (l *lookout) tend(ctx context.Context) error {
-	stop := l.Gate.policy().GetStop()
-	if stop.GetPhase() != wire.Stop_LIFTED {
-		l.Gate.seen.Store(nil) // The policy has taken its place.
-	}
+	p := l.Gate.policy()
+	stop := p.GetStop()
 	overdue := underWay(stop) && l.DB.Router().Time() > deadline(stop)
 	last, err := l.look(ctx)
 	// No standby can take over by a switch that was not offered, so giving it up needs no storage.
 	if overdue && stop.Phase == wire.Stop_STOPPING && stop.Url == l.url && (err != nil || !forbidsWrites(last)) {
 		return l.lift(ctx, stop, reasonOverdue)
+	}
+	// A fence that any node has seen counts, though the storage may be out of reach by now.
+	if seen := l.Gate.unrecorded(p); seen.GetPhase() == wire.Stop_FENCED && seen.Url == l.url && last.GetKind() != chainpb.Word_FENCE {
+		last, err = seen.Word, nil
 	}
 	if err != nil {
 		return err
@@ -139,18 +137,25 @@ func (l *lookout) tend(ctx context.Context) error {
 	case answer:
 		return l.answer(ctx, last)
 	case decline:
-		return l.callOff(ctx, last, whyDeclined(stop, last))
+		return l.callOff(ctx, last, whyDeclined(stop, l.url, last))
 	case record:
 		return l.record(ctx, stop, last)
 	case offer:
 		return l.offer(ctx, stop, last)
+	case confirm:
+		return l.reply(ctx, last, confirmation(stop))
 	default:
 		return l.lift(ctx, stop, cmp.Or(last.Reason, "another order has taken its place"))
 	}
 }
 
-func whyDeclined(stop *wire.Stop, last *chainpb.Word) string {
-	if stop.Phase != wire.Stop_FENCED && sameSwitch(stop.Word, last) {
+func whyDeclined(stop *wire.Stop, url string, last *chainpb.Word) string {
+	switch {
+	case unfenced(stop, url, last):
+		return reasonUnfenced
+	case wantsLastingOffer(last):
+		return "the standby's release could lose writes in a switch: upgrade the standby, and run 'waybill upgrade finish' there"
+	case stop.Phase != wire.Stop_FENCED && sameSwitch(stop.Word, last):
 		return cmp.Or(stop.Reason, reasonOverdue)
 	}
 	return "the primary takes no writes: " + Describe(stop)
@@ -165,7 +170,7 @@ func (l *lookout) reply(ctx context.Context, to, word *chainpb.Word) error {
 }
 
 func answering(to, word *chainpb.Word) *chainpb.Word {
-	word.Primary, word.Key, word.Standby, word.Order = to.Primary, to.Key, to.Standby, to.Order
+	word.Primary, word.Key, word.Standby, word.Order, word.Once = to.Primary, to.Key, to.Standby, to.Order, to.Once
 	return word
 }
 

@@ -13,7 +13,7 @@ import (
 const url = "s3://backups/ledger"
 
 func word(kind chainpb.Word_Kind, number uint64) *chainpb.Word {
-	return &chainpb.Word{Kind: kind, Number: number, Standby: "b", Order: 1}
+	return &chainpb.Word{Kind: kind, Number: number, Standby: "b", Order: 1, Once: true}
 }
 
 // S12.
@@ -46,9 +46,11 @@ func TestPrimarysRule(t *testing.T) {
 		"put back to before the switch":   {nil, word(chainpb.Word_STOPPED, 6), false, record},
 		"fence":                           {nil, word(chainpb.Word_FENCE, 3), false, record},
 		"fence after the offer":           {offered, word(chainpb.Word_FENCE, 7), true, record},
-		"fenced":                          {fenced, word(chainpb.Word_FENCE, 7), false, nothing},
+		"fenced":                          {stopFor(offered, url, word(chainpb.Word_FENCE, 7), 0), word(chainpb.Word_FENCE, 7), false, nothing},
 		"fenced, and the words are gone":  {fenced, &chainpb.Word{}, false, nothing},
 		"fenced, and asked by another":    {fenced, word(chainpb.Word_ASK, 9), false, decline},
+		"ordered by an earlier release":   {nil, &chainpb.Word{Kind: chainpb.Word_SWITCH, Number: 5}, false, decline},
+		"fence beside a rejoin":           {&wire.Stop{Phase: wire.Stop_FENCED}, word(chainpb.Word_FENCE, 3), false, record},
 		"ordered at a second URL":         {elsewhere, word(chainpb.Word_SWITCH, 9), false, decline},
 		"asked at a second URL":           {elsewhere, word(chainpb.Word_ASK, 9), false, answer},
 		"called off at a second URL":      {elsewhere, word(chainpb.Word_CALLED_OFF, 9), false, nothing},
@@ -60,7 +62,7 @@ func TestPrimarysRule(t *testing.T) {
 // S13.
 func TestGateHeedsThePolicyTheRangeAndItsOwnLook(t *testing.T) {
 	policy := &wire.Policy{}
-	g := NewGate(func() *wire.Policy { return policy })
+	g := NewGate(&gossip{policy: policy})
 	verdict := func(stopped uint64) string {
 		switch wait, refusal := g.Writable(stopped); {
 		case api.HasCode(refusal, api.Code_READ_ONLY):

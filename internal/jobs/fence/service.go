@@ -1,8 +1,10 @@
 package fence
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"maps"
 	"math"
 	"sync"
 	"time"
@@ -28,7 +30,7 @@ const (
 	busyEvery, busyFor = 50 * time.Millisecond, 5 * time.Second
 	// callWithin bounds each call to the storage or the cluster's own tables.
 	callWithin = 3 * time.Second
-	// youngRun is for how long after a start of the whole cluster a node cannot count on the others having looked.
+	// youngRun is for how long after a start of the whole cluster a node cannot count on the others knowing where to look.
 	youngRun = 10 * time.Second
 	// stillTime is a pause too short for a standby to take over in.
 	stillTime = 3 * time.Second
@@ -81,15 +83,25 @@ func (s *Service) Watch(ctx context.Context) {
 	}
 }
 
-// openInOldRun spares a node that joins a running cluster the wait for its tables and its storage. The policy has come with the run.
+// openInOldRun spares a node that joins a running cluster the wait for its tables. It still looks, since the peers that have kept
+// the run alive may have stood still during a takeover.
 func (s *Service) openInOldRun(ctx context.Context) {
 	for !s.Gate.looked.Load() && pace.Sleep(ctx, busyEvery) {
-		if r := s.Run(); r.ID != 0 {
-			if s.DB.Router().Time() > hlc.Add(r.Began, youngRun) {
+		r := s.Run()
+		if r.ID == 0 {
+			continue
+		}
+		if s.DB.Router().Time() > hlc.Add(r.Began, youngRun) {
+			if news := s.Gate.members.Fences(); news.GetUrlsRead() != 0 {
+				s.lookAt(ctx, news.Urls)
+			} else {
+				s.lookAtAll(ctx)
+			}
+			if ctx.Err() == nil {
 				s.Gate.looked.Store(true)
 			}
-			return
 		}
+		return
 	}
 }
 
@@ -106,21 +118,29 @@ func (s *Service) lookAfterPauses(ctx context.Context) {
 	}
 }
 
+// lookAtAll goes by gossip too, since the tables may not serve.
 func (s *Service) lookAtAll(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
 	var looking sync.WaitGroup
 	defer looking.Wait()
+	heard := s.Gate.members.Fences().GetUrls()
+	looking.Go(func() { s.lookAt(ctx, heard) })
 	for range (retry.Policy{First: busyEvery, Max: lookEvery}).Attempts(ctx) {
-		held, err := s.held(ctx)
-		if err != nil {
-			continue
+		if held, err := s.held(ctx); err == nil {
+			maps.DeleteFunc(held, func(url string, key []byte) bool { return len(key) > 0 && bytes.Equal(key, heard[url]) })
+			s.lookAt(ctx, held)
+			return
 		}
-		for url, key := range held {
-			looking.Go(func() { s.newLookout(url, key).lookAtStart(ctx) })
-		}
-		return
 	}
+}
+
+func (s *Service) lookAt(ctx context.Context, urls map[string][]byte) {
+	var looking sync.WaitGroup
+	for url, key := range urls {
+		looking.Go(func() { s.newLookout(url, key).lookAtStart(ctx) })
+	}
+	looking.Wait()
 }
 
 func (s *Service) newLookout(url string, key []byte) *lookout {
@@ -134,14 +154,15 @@ func (s *Service) newLookout(url string, key []byte) *lookout {
 func (s *Service) onDuty() bool {
 	const fixed = Lookers - 1
 	before, live := s.Rank()
-	return s.Gate.seen.Load() != nil || before < fixed ||
+	return s.Gate.unrecorded(s.Gate.policy()) != nil || before < fixed ||
 		s.DB.Router().Time()/hlc.Timestamp(lookEvery)%hlc.Timestamp(live-fixed) == hlc.Timestamp(before-fixed)
 }
 
-// held returns the URLs that the cluster backs up to, each with the key of its chain.
+// held returns the URLs that the cluster backs up to, each with the key of its chain. It tells the other nodes of a change.
 func (s *Service) held(ctx context.Context) (map[string][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callWithin)
 	defer cancel()
+	known, began := s.Gate.members.Fences(), s.DB.Router().Time()
 	chains, err := backup.Protections(ctx, s.DB)
 	held := map[string][]byte{}
 	if stop := s.Gate.Stop(); stop != nil && !ForRejoin(stop) {
@@ -151,6 +172,9 @@ func (s *Service) held(ctx context.Context) (map[string][]byte, error) {
 		if p.Url != "" { // No standby follows a link of the first release, which recorded none.
 			held[p.Url] = p.Key
 		}
+	}
+	if err == nil && (known.GetUrlsRead() == 0 || !maps.EqualFunc(held, known.Urls, bytes.Equal)) {
+		s.Gate.members.TellOfFences(&wire.FenceNews{Urls: maps.Clone(held), UrlsRead: max(began, known.GetUrlsRead()+1)})
 	}
 	return held, err
 }

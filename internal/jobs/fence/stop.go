@@ -62,7 +62,7 @@ func (l *lookout) record(ctx context.Context, earlier *wire.Stop, word *chainpb.
 		}
 	// Users' ranges may serve while the cluster's own tables do not.
 	case stop.Phase == wire.Stop_FENCED && !errors.Is(err, errOvertaken) && !l.swept:
-		_, err = sweep(ctx, l.DB, stop.Since)
+		_, err = sweep(ctx, l.DB, stopWithoutPolicy(earlier, l.url, word).Since)
 		l.swept = err == nil
 	}
 	return err

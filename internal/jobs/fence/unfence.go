@@ -42,7 +42,7 @@ func (s *Service) Unfence(ctx context.Context, _ *api.UnfenceRequest) (*api.Unfe
 	}
 }
 
-// takeBack puts a word after a stop's, since the cluster would otherwise stop again. Storage that is lost is no reason to refuse.
+// takeBack puts a word after a stop's, so that no standby can use that. If the storage is lost, the lookouts do so once it is back.
 func (s *Service) takeBack(ctx context.Context, stop *wire.Stop) error {
 	ctx, cancel := briefly(ctx)
 	defer cancel()
@@ -52,7 +52,7 @@ func (s *Service) takeBack(ctx context.Context, stop *wire.Stop) error {
 		last, err = archive.LastWord(ctx, store, nil)
 	}
 	if err != nil {
-		s.Logger.Warn("the cluster is unfenced without its backup's storage, and stops again if it finds a fence there", "url", stop.Url, "error", err)
+		s.Logger.Warn("the cluster is unfenced without its backup's storage, which it tells once that is back", "url", stop.Url, "error", err)
 		return nil
 	}
 	for won := false; !won && (forbidsWrites(last) || last.Kind == chainpb.Word_SWITCH); {

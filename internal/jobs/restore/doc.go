@@ -37,6 +37,8 @@
 //   - S14: A cluster rejoins a chain only at a time up to which every range proves that it has the chain's history.
 //   - S15: A rejoin removes no commit before its caller has saved it, and no range shows a later time while any has one.
 //     The times in between are refused for good.
+//   - S16: An order to promote is good for one attempt, and rests only on the words that were said in that. No range
+//     opens for writes first unless an order is still good.
 //
 // Showing a time (S2, S3). Once all units are done, the job tells every range that the stretch's end is complete, which
 // lets reads name it. Only then does it show that time, which makes it the ranges' present. A reader can thus take one
@@ -48,7 +50,7 @@
 // just after the applied time. While an old chain and a new one both go on, the standby takes the lighter link, so it
 // seldom reads a later full backup.
 //
-// Promotion (S5). The job first saves the decision. Three passes over the ranges follow. In the first they refuse
+// Promotion (S5, S16). The job first saves that it follows no further. Three passes over the ranges follow. In the first they refuse
 // further blocks, and erase what lies above the applied time. After the second they serve any time, and after the third
 // they take writes. The tables' time bounds find what is to be erased. The ranges of own IDs count all time until then
 // as unknown (X7).
@@ -56,7 +58,8 @@
 // The fence (S12, S13). The clusters' words are numbered files, stored by put-if-absent, so a fence and a call-off
 // cannot both follow an offer. The primary keeps its stop in the policy, and has each range store it too. A range
 // answers once its parts and promised imports are decided. Only the policy lifts a stop, so a node that lacks news
-// refuses writes. After a stop of all nodes, each looks at the URLs before its ranges take a write.
+// refuses writes. Each node that starts looks at the URLs before its ranges take a write. Gossip carries those, and any
+// fence that a node has seen and the policy lacks.
 //
 // The lost period (S8). The saved decision names the moment at which the cluster's own times begin: the job's clock,
 // plus the greatest offset. In the second pass each range waits for that moment, and keeps it. A range that refused

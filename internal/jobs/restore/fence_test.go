@@ -47,6 +47,22 @@ func TestNoFenceIsPromisedBeforeBothUpgradesAreFinished(t *testing.T) {
 	}
 }
 
+// A node of that release could come to own the job, and obey an order long after it was given.
+func TestStandbyAtTheLastReleasesVersionLeavesNoFence(t *testing.T) {
+	atV7 := func(cfg *server.Config) {
+		cfg.Protocol = protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.V7}
+	}
+	t.Run("standby", func(t *testing.T) {
+		c := seeded(t, 1).standby(atV7)
+		require.ErrorContains(t, c.promoteBy(waybill.Takeover), "upgrade finish")
+		require.ErrorContains(t, c.promoteBy(waybill.Switch), "upgrade finish")
+		require.NoError(t, c.promoteBy(waybill.Drill))
+	})
+	t.Run("a primary at it may switch", func(t *testing.T) {
+		require.NoError(t, seeded(t, 1, atV7).standby().promoteBy(waybill.Switch))
+	})
+}
+
 func TestFenceForAnotherClusterStopsNothing(t *testing.T) {
 	primary := seeded(t, 1)
 	primary.backUp()

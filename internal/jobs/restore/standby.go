@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -21,7 +20,7 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
-// A standby is a restore that never ends. This file has the life of its job: the start, the orders that it heeds, and the promotion.
+// A standby is a restore that never ends. This file has the life of its job: the start, the following, and the promotion.
 
 const (
 	// pollEvery spaces a standby's looks for its next link, and for an order.
@@ -33,7 +32,7 @@ const (
 )
 
 var (
-	errOrdered = errors.New("a promotion has been ordered")
+	errOrdered = errors.New("an order to promote has come, or has ended")
 	// errPromoted ends a job whose record a recovery has taken back to before its end (S9).
 	errPromoted = errors.New("the cluster has been promoted")
 )
@@ -55,6 +54,8 @@ type standby struct {
 	// toldScopeFrom is the last addition of keys that it has told the ranges of.
 	toldScopeFrom hlc.Timestamp
 	savedAt       time.Time
+	// unsettled is the last attempt that is over, unless it is settled: seen to have left no word that stops the primary.
+	unsettled, settled uint64
 	// passed names the files of the chains before the standby's own, as they were when it last was at the backup's end.
 	passed []chain.File
 }
@@ -87,7 +88,12 @@ func (r standbyRunner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return nil, s.insist(ctx, s.promote)
+	for _, step := range []func(context.Context) error{s.rewind, s.openForWrites} {
+		if err := s.insist(ctx, step); err != nil {
+			return nil, err
+		}
+	}
+	return nil, s.insist(ctx, func(ctx context.Context) error { return s.end(ctx, s.saved.Standby.Applied) })
 }
 
 // insist repeats some work until it succeeds, or the job is no longer this owner's.
@@ -193,23 +199,21 @@ func (s *standby) mayClaim(p *wire.Policy) bool {
 	return p.Standby == nil || p.Standby.Ended && p.Standby.Promoted == 0 && p.Standby.Created < s.handle.Created()
 }
 
-// heed goes one stretch further, or decides the promotion. It fails only if the job is over, or no longer this owner's.
+// heed goes one stretch further, or closes the standby for a promotion. It fails only if the job is over, or no longer this owner's.
 func (s *standby) heed(ctx context.Context) error {
 	order, err := s.pendingOrder(ctx)
-	var decided bool
+	var ready bool
 	var fence *chainpb.Word
 	if err == nil {
 		err = s.unlessOrdered(retry.WithPatience(ctx, stretchPatience), order, func(ctx context.Context) (err error) {
-			if order != nil {
-				decided, err = s.approach(ctx, order)
-				if decided {
-					if err = s.checkLevel(ctx); err == nil {
-						fence, err = s.leaveFence(ctx, order)
-					}
-					decided = err == nil
-				}
-			} else {
-				err = s.handle.PassOrFail(ctx, s.keepUp(ctx))
+			if order == nil {
+				stranded := s.settleWords(ctx)
+				return cmp.Or(s.handle.PassOrFail(ctx, s.keepUp(ctx)), stranded)
+			}
+			ready, err = s.approach(ctx, order.PromoteStandbyRequest)
+			if ready {
+				fence, err = s.agree(ctx, order)
+				ready = err == nil
 			}
 			return err
 		})
@@ -221,8 +225,8 @@ func (s *standby) heed(ctx context.Context) error {
 		return err
 	case errors.Is(err, errOrdered), errors.Is(err, errInterrupted):
 		return nil
-	case decided:
-		s.saved.Standby.Promoting, s.saved.Standby.Obeyed, s.saved.Standby.Problem = true, order, nil
+	case ready:
+		s.saved.Standby.Promoting, s.saved.Standby.Obeyed, s.saved.Standby.Problem = true, order.PromoteStandbyRequest, nil
 		s.saved.Standby.Fence = fence
 		// The primary's clocks may have been ahead of this one (S8).
 		s.saved.Standby.OwnFrom = hlc.Add(s.DB.Router().Time(), hlc.MaxOffset)
@@ -238,37 +242,6 @@ func (s *standby) heed(ctx context.Context) error {
 		pace.Sleep(ctx, retryAfter)
 		return nil
 	})
-	return nil
-}
-
-// pendingOrder returns the order to promote that has had no answer, or nil.
-func (s *standby) pendingOrder(ctx context.Context) (*api.PromoteStandbyRequest, error) {
-	p, err := s.ReadPolicy(ctx)
-	if p.GetStandby().GetPromoted() != 0 {
-		return nil, errPromoted
-	}
-	if p.GetStandby().GetRefusal() != nil {
-		return nil, err
-	}
-	return p.GetStandby().GetOrder(), err
-}
-
-// unlessOrdered does some work, but breaks off with errOrdered once there is another order than the known one.
-func (s *standby) unlessOrdered(ctx context.Context, known *api.PromoteStandbyRequest, work func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer cancel(nil)
-	watcher.Go(func() {
-		for pace.Sleep(ctx, pollEvery) {
-			if order, _ := s.pendingOrder(ctx); order != nil && order.Order != known.GetOrder() {
-				cancel(errOrdered)
-			}
-		}
-	})
-	if err := work(ctx); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
 	return nil
 }
 
@@ -305,19 +278,6 @@ func (s *standby) applyMore(ctx context.Context) (moved bool, err error) {
 	return moved, err
 }
 
-// refuse answers an order. If that fails, the order is tried again.
-func (s *standby) refuse(ctx context.Context, order *api.PromoteStandbyRequest, why error) {
-	_ = s.EditPolicy(ctx, func(p *wire.Policy) error {
-		if p.GetStandby().GetOrder().GetOrder() == order.Order {
-			p.Standby.Refusal = storable(why)
-			if p.Standby.Refusal.Code != api.Code_DAMAGED {
-				p.Standby.Refusal.Code = api.Code_REFUSED // A caller would take UNAVAILABLE for no answer.
-			}
-		}
-		return nil
-	})
-}
-
 // note keeps the outcome of the last try for users to see. It also saves now and then, which shows that the job ends no nodes.
 func (s *standby) note(ctx context.Context, failure error) error {
 	if failure != nil {
@@ -336,9 +296,9 @@ func (s *standby) checkpoint(ctx context.Context) error {
 	return s.save(ctx, s.saved)
 }
 
-// promote makes the ranges ordinary ones at the applied time. No range serves a later time while another has half of a
+// rewind readies the ranges to be ordinary ones at the applied time. No range serves a later time while another has half of a
 // stretch, and none takes a write while another would refuse to be read at its time (S5).
-func (s *standby) promote(ctx context.Context) error {
+func (s *standby) rewind(ctx context.Context) error {
 	s.handle.Report("promoting", 0, 0, "")
 	at := s.saved.Standby.Applied
 	for _, step := range []wire.ImportStep_Step{wire.ImportStep_REWIND, wire.ImportStep_RELEASE} {
@@ -349,7 +309,7 @@ func (s *standby) promote(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.end(ctx, at)
+	return nil
 }
 
 // end lets the ranges take writes again. The range that tells nodes whether they are a standby's comes first.

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
@@ -41,6 +45,27 @@ func (s *Service) StartStandby(ctx context.Context, req *api.StartStandbyRequest
 
 // GetStandby implements api.StandbyServer.
 func (s *Service) GetStandby(ctx context.Context, _ *api.GetStandbyRequest) (*api.StandbyStatus, error) {
+	status, err := s.Status(ctx)
+	if status.GetFenced() && s.cfg.fenceTakenBack(ctx, status.Url) {
+		status.Fenced = false
+	}
+	return status, err
+}
+
+// fenceTakenBack reports whether the storage shows, within a moment, that a promoted cluster's fence is no longer the last word.
+func (c Config) fenceTakenBack(ctx context.Context, url string) bool {
+	ctx, cancel := context.WithTimeout(retry.Optional(ctx), time.Second)
+	defer cancel()
+	store, err := c.Blobs(ctx, url)
+	if err != nil {
+		return false
+	}
+	last, err := archive.LastWord(ctx, store, nil)
+	return err == nil && last.Number > 0 && (last.Kind != chainpb.Word_FENCE || last.Standby != c.DB.Router().Cluster())
+}
+
+// Status is GetStandby from the cluster's own tables alone.
+func (s *Service) Status(ctx context.Context) (*api.StandbyStatus, error) {
 	status, _, err := s.standing(ctx)
 	if err != nil || status.State == api.StandbyStatus_PROMOTED || status.Problem != nil {
 		return status, err
@@ -80,7 +105,8 @@ func (s *Service) standing(ctx context.Context) (*api.StandbyStatus, *wire.Stand
 	at := saved.Standby
 	status.Applied, status.Problem = at.GetApplied(), at.GetProblem()
 	switch {
-	case at.GetPromoting():
+	// An operator may unfence the primary of a standby that follows, so none with an order does.
+	case at.GetPromoting(), unanswered(named) != nil && status.Applied != 0:
 		status.State = api.StandbyStatus_PROMOTING
 	case at.GetGivingUp() != nil:
 	case status.Applied != 0:
@@ -123,14 +149,11 @@ func (s *Service) PromoteStandby(ctx context.Context, req *api.PromoteStandbyReq
 	switch pending := named.Order.GetOrder(); {
 	case pending == req.Order && named.Refusal != nil:
 		return nil, named.Refusal
+	case pending == req.Order:
+		err = s.cfg.renew(ctx, unanswered(named))
 	// A caller whose order has given way goes by the outcome of the later one, and gets its own turn if that is refused.
 	case pending < req.Order || named.Refusal != nil:
-		err = s.cfg.EditPolicy(ctx, func(p *wire.Policy) error {
-			if p.GetStandby().GetOrder().GetOrder() == pending && Following(p) {
-				p.Standby.Order, p.Standby.Refusal = req, nil
-			}
-			return nil
-		})
+		err = s.cfg.post(ctx, named, req)
 		if record, failure := job.Record(ctx, s.cfg.DB, named.Job); failure == nil && record.Job.Parked {
 			_, _ = s.cfg.Jobs.Cancel(ctx, named.Job) // That gives a parked job another owner.
 		}

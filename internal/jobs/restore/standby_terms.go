@@ -50,6 +50,9 @@ func (c Config) checkPromoted(ctx context.Context, standby *wire.StandbyPolicy, 
 			"start a new standby", strings.ToLower(obeyed.Mode.String()), at)
 	case order.Mode == api.PromoteStandbyRequest_SWITCH && !standby.Fence.GetWhole():
 		return api.Errorf(api.Code_REFUSED, "an order without --switch has promoted this cluster as of %s, so it may lack the primary's last writes", at)
+	case leavesFence(order) && standby.Fence != nil && c.fenceTakenBack(ctx, standby.Url):
+		return api.Errorf(api.Code_REFUSED, "this cluster was promoted as of %s, but its primary has been unfenced since, so both may take writes: "+
+			"keep this one from its clients, and have it rejoin the primary's backup", at)
 	}
 	if order.AsApplied || !obeyed.GetAsApplied() && !slices.ContainsFunc(order.Expect, func(head string) bool { return !slices.Contains(obeyed.GetExpect(), head) }) {
 		return nil

@@ -16,13 +16,15 @@ func (f findings) judgeStandby(r report) {
 	lag := time.Duration(s.Lag).Round(100 * time.Millisecond)
 	switch {
 	case s.State == api.StandbyStatus_PROMOTING:
-		r.note("This standby is being promoted as of %s.", hlc.Format(s.Applied))
+		r.note("This standby is being promoted, and has applied up to %s.", hlc.Format(s.Applied))
 	case s.Applied == 0:
 		r.note("This cluster is a standby of %s. It has been loading for %v, and can be neither read nor written yet.", s.Url, lag)
 	default:
 		r.note("This cluster is a standby of %s, and takes no writes. It has applied up to %s, and is %v behind.", s.Url, hlc.Format(s.Applied), lag)
 	}
-	if s.Problem != nil {
+	if s.Problem.GetCode() == api.Code_READ_ONLY {
+		r.problem("This cluster takes no writes, and its primary may take none: %s.", s.Problem.Message)
+	} else if s.Problem != nil {
 		r.problem("The standby cannot go on: %s. It keeps trying. If that cannot be mended, start a new standby, or take over "+
 			"where it stands with 'waybill standby promote --as-applied'.", s.Problem.Message)
 	}

@@ -3,6 +3,7 @@ package rescue_test
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,7 +65,7 @@ func TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain(t *testing.T) {
 		_, err = c.db.AsOf(first.End).Get(c.ctx, key(2))
 	}
 	ordered := must(policy.Read(c.ctx, c.KV(0), noGossip{}))
-	ordered.Revision, ordered.Standby.Order = ordered.Revision+1, &api.PromoteStandbyRequest{Order: 1, AsApplied: true}
+	ordered.Revision, ordered.Standby.Order = ordered.Revision+1, &api.PromoteStandbyRequest{Order: math.MaxInt64, AsApplied: true} // Its number is from after any stop.
 	c.lagAsStandby(key(2), first.End)
 	// The order is there when the job wakes.
 	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
@@ -76,9 +77,9 @@ func TestRecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain(t *testing.T) {
 	c.rescue(2, 3)
 
 	for must(policy.Read(c.ctx, c.KV(0), noGossip{})).Standby.Refusal == nil {
-		require.NotEqualValues(t, "promoting", must(c.db.Standby(c.ctx)).State)
 		time.Sleep(poll)
 	}
+	require.NotContains(t, []string{"promoting", "promoted"}, must(c.db.Standby(c.ctx)).State)
 	down.Store(false)
 	c.awaitApplied(must(p.Backup(c.ctx, p.url, waybill.BackupOptions{})))
 	must(c.db.PromoteStandby(c.ctx, waybill.PromoteOptions{Mode: waybill.Drill, AsApplied: true}))

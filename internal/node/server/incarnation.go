@@ -192,7 +192,7 @@ func (inc *incarnation) startRanges(n *Node) (err error) {
 			return err
 		}
 	}
-	inc.writes = fence.NewGate(inc.members.Policy)
+	inc.writes = fence.NewGate(inc.members)
 	router := route.NewNode(route.NodeConfig{
 		Cluster: admin.ClusterName(inc.identity.Cluster), Self: self, Clock: n.clock, Members: inc.members, Run: inc.members.Run, RPC: inc.cfg.rpcOptions(),
 		Hedging:        inc.hedging.Load,

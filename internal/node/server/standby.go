@@ -23,7 +23,7 @@ func (inc *incarnation) mayBeStandby() bool { return restore.Following(inc.membe
 
 // standby returns nil if the cluster is none.
 func (inc *incarnation) standby(ctx context.Context) (*api.StandbyStatus, error) {
-	status, err := inc.restores.GetStandby(ctx, nil)
+	status, err := inc.restores.Status(ctx)
 	if api.HasCode(err, api.Code_NOT_FOUND) || status.GetState() == api.StandbyStatus_PROMOTED {
 		return nil, nil
 	}

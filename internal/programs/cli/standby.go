@@ -91,7 +91,8 @@ that is printed. Only "standby start --rejoin" makes it a standby again.
 With no option, the order is for a lost primary. It is refused while the primary shows that it lives, and leaves a fence in the
 backup. The primary takes no write once it has seen that. --switch is for a primary that lives, and loses nothing.
 
-If the backup's end cannot be read, the order is refused and the standby goes on, unless --as-applied is given.`,
+If the backup's end cannot be read, the order is refused and the standby goes on, unless --as-applied is given.
+An order ends within 20 s of an interruption of the command, and with a stop of the standby. Nothing resumes it: give it again.`,
 		Example: `  waybill standby promote --switch
   waybill standby promote
   waybill standby promote --as-applied --unfenced`,
@@ -122,14 +123,14 @@ If the backup's end cannot be read, the order is refused and the standby goes on
 		if err != nil {
 			return api.Errorf(api.Code_OUTCOME_UNKNOWN, "promoted as of %s; 'waybill standby status' says whether the primary is fenced (%v)", showTime(at), err)
 		}
-		return a.print(apijson.Object{}.Time("as_of", uint64(at)).With("fenced", s.Fenced), "%s; this cluster has no backups of its own yet", describePromotion(s))
+		return a.print(apijson.Object{}.Time("as_of", uint64(at)).With("fenced", s.Fenced), "%s; this cluster has no backups of its own yet, and has none of the primary's settings or schedules of purges", describePromotion(s))
 	})
 	return cmd
 }
 
 func describePromotion(s waybill.StandbyStatus) string {
 	if s.Fenced {
-		return "promoted as of " + showTime(s.Applied) + ", and the old primary is fenced"
+		return "promoted as of " + showTime(s.Applied) + ", with a fence that stops the old primary once it reaches the storage"
 	}
 	return "promoted as of " + showTime(s.Applied) + ", and nothing stops the old primary"
 }
@@ -138,8 +139,9 @@ func standbyUnfenceCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "unfence",
 		Short: "Have a fenced primary take writes again",
-		Long: `Run this on a primary that a switch, a fence or an unfinished rejoin has stopped, and only if no standby of it takes writes, or is about to.
-Stop such a standby's nodes first. This cluster gets none of the writes that it has taken.`,
+		Long: `Run this on a primary that a switch or a fence has stopped, if "standby status" on its standby says "following".
+If that says anything else or does not answer, first keep the standby from its clients, until it follows again. This cluster gets none of its writes.
+The command also calls off a drilled standby's unfinished rejoin. An old primary's rejoin is to be repeated instead.`,
 		Example: "  waybill standby unfence",
 		Args:    cobra.NoArgs,
 		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
