@@ -5,6 +5,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
@@ -105,4 +106,10 @@ func LiveVoters(d *wire.Descriptor, live map[wire.StoreID]bool) (working, all in
 		}
 	}
 	return working, all
+}
+
+// HasAbsentVoter reports whether a store that is not live has a vote in a range, in either half of a change of voters.
+// That raises the majority which the others must make, even if they are as many as the range should have.
+func HasAbsentVoter(d *wire.Descriptor, live map[wire.StoreID]bool) bool {
+	return slices.ContainsFunc(d.Replicas, func(r *wire.Replica) bool { return r.Role != wire.Replica_LEARNER && !live[r.Store] })
 }

@@ -238,19 +238,23 @@ func (f findings) judgeRanges(r report) {
 		live[wire.NewStoreID(n.Id, n.Life)] = n.Live
 	}
 	all, short := rosterOf(f.nodes), map[int][]*wire.Descriptor{}
-	var unavailable []*wire.Descriptor
+	var unavailable, burdened []*wire.Descriptor
 	for _, route := range f.ranges {
 		want := min(f.voters.Of(route.Range), len(f.nodes))
 		if all.sound(route) && len(route.Range.Replicas) >= want {
 			continue
 		}
 		working, _ := LiveVoters(route.Range, live)
-		if route.Holder == 0 {
+		absentee := HasAbsentVoter(route.Range, live)
+		switch {
+		case route.Holder == 0:
 			unavailable = append(unavailable, route.Range)
-		} else if working < want {
+		case working < want:
 			short[want] = append(short[want], route.Range)
+		case absentee:
+			burdened = append(burdened, route.Range)
 		}
-		if route.Holder != 0 && len(all.current(route)) < want {
+		if route.Holder != 0 && (absentee || len(all.current(route)) < want) {
 			r.UnderReplicatedRanges++
 		}
 	}
@@ -263,6 +267,10 @@ func (f findings) judgeRanges(r report) {
 	}
 	for _, want := range slices.Sorted(maps.Keys(short)) {
 		r.problem("Fewer than %d live nodes hold %s: %s.", want, count(len(short[want]), "range"), examples(short[want]))
+	}
+	if len(burdened) > 0 {
+		r.problem("A replica that is gone or does not answer still counts toward the majority of %s: %s. Stop no other node until it has returned or been removed, which happens by itself.",
+			count(len(burdened), "range"), examples(burdened))
 	}
 	if f.rangesErr != nil {
 		r.problem("Not all ranges could be checked: %v.", f.rangesErr)

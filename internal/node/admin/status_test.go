@@ -68,3 +68,21 @@ func TestManySilentNodesAreSummedUp(t *testing.T) {
 	require.Len(t, problems, maxExamples+1)
 	require.Contains(t, problems[maxExamples], "100 of 103 nodes do not answer")
 }
+
+// Bug 4027. Each range has the three live voters that it should have, and would lose its majority with one of them.
+func TestVoterOfAnEarlierLifeIsAProblemBesideEnoughOthers(t *testing.T) {
+	for _, role := range []wire.Replica_Role{wire.Replica_VOTER, wire.Replica_INCOMING, wire.Replica_OUTGOING, wire.Replica_LEARNER} {
+		f := healthy()
+		f.nodes = append(f.nodes, &api.Node{Id: 4, Life: 1, Live: true})
+		d := f.ranges[0].Range
+		d.Replicas = append(d.Replicas, &wire.Replica{Store: 4, Role: role})
+		status := f.judge()
+		if role == wire.Replica_LEARNER {
+			require.Empty(t, status.Problems)
+			continue
+		}
+		require.Len(t, status.Problems, 1, role)
+		require.Contains(t, status.Problems[0], "still counts toward the majority of 1 range: range 7")
+		require.EqualValues(t, 1, status.UnderReplicatedRanges)
+	}
+}

@@ -90,7 +90,9 @@ func (inc *incarnation) repairBacklog() (ranges int, bytes uint64) {
 	members, live := inc.liveStores()
 	voters := inc.keeper.Voters()
 	for _, r := range inc.store.Ranges() {
-		if working, _ := admin.LiveVoters(r.Route.Range, live); r.Held && min(working, 1+len(r.Current)) < min(voters.Of(r.Route.Range), members) {
+		working, _ := admin.LiveVoters(r.Route.Range, live)
+		short := min(working, 1+len(r.Current)) < min(voters.Of(r.Route.Range), members)
+		if r.Held && (short || admin.HasAbsentVoter(r.Route.Range, live)) {
 			_, size := inc.keeper.Usage(r)
 			ranges, bytes = ranges+1, bytes+size
 		}
