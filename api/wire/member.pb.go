@@ -1003,8 +1003,10 @@ type Roll struct {
 	// The stores that were surveyed, and those of them that are known to have the plan.
 	Survivors []uint32 `protobuf:"varint,5,rep,packed,name=survivors,proto3" json:"survivors,omitempty"`
 	Present   []uint32 `protobuf:"varint,6,rep,packed,name=present,proto3" json:"present,omitempty"`
-	// The store runs. Only plan is set then, to the last that it has carried out, if any.
-	CarriedOut    bool `protobuf:"varint,7,opt,name=carried_out,json=carriedOut,proto3" json:"carried_out,omitempty"`
+	// The store runs. Only formerly and plan are set then, the latter to the last that it has carried out, if any.
+	CarriedOut bool `protobuf:"varint,7,opt,name=carried_out,json=carriedOut,proto3" json:"carried_out,omitempty"`
+	// The IDs that its cluster had before its recoveries.
+	Formerly      []uint64 `protobuf:"fixed64,8,rep,packed,name=formerly,proto3" json:"formerly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1088,13 @@ func (x *Roll) GetCarriedOut() bool {
 		return x.CarriedOut
 	}
 	return false
+}
+
+func (x *Roll) GetFormerly() []uint64 {
+	if x != nil {
+		return x.Formerly
+	}
+	return nil
 }
 
 type IdentifyRequest struct {
@@ -1485,6 +1494,8 @@ type Identity struct {
 	ReceiptsFrom uint64 `protobuf:"fixed64,6,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"`
 	// While the store is being migrated, the format that it has reached.
 	MigratingFrom uint32 `protobuf:"varint,10,opt,name=migrating_from,json=migratingFrom,proto3" json:"migrating_from,omitempty"`
+	// With displaced, unless zero: the cluster that a recovery has made of this one without this store.
+	Successor     uint64 `protobuf:"fixed64,11,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1575,13 @@ func (x *Identity) GetReceiptsFrom() uint64 {
 func (x *Identity) GetMigratingFrom() uint32 {
 	if x != nil {
 		return x.MigratingFrom
+	}
+	return 0
+}
+
+func (x *Identity) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
 	}
 	return 0
 }
@@ -1667,7 +1685,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\x05drawn\x18\x03 \x01(\x06R\x05drawn\"/\n" +
 	"\tClockJump\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x06R\x02to\"\xb9\x01\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\"\xd5\x01\n" +
 	"\x04Roll\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x12\n" +
@@ -1676,7 +1694,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\tsurvivors\x18\x05 \x03(\rR\tsurvivors\x12\x18\n" +
 	"\apresent\x18\x06 \x03(\rR\apresent\x12\x1f\n" +
 	"\vcarried_out\x18\a \x01(\bR\n" +
-	"carriedOut\"9\n" +
+	"carriedOut\x12\x1a\n" +
+	"\bformerly\x18\b \x03(\x06R\bformerly\"9\n" +
 	"\x0fIdentifyRequest\x12&\n" +
 	"\x04roll\x18\x01 \x01(\v2\x12.waybill.wire.RollR\x04roll\"\xb2\x02\n" +
 	"\x10IdentifyResponse\x12\x18\n" +
@@ -1705,7 +1724,7 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xdf\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xfd\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12\x18\n" +
@@ -1715,7 +1734,8 @@ const file_api_wire_member_proto_rawDesc = "" +
 	"spareAside\x12#\n" +
 	"\rreceipts_from\x18\x06 \x01(\x06R\freceiptsFrom\x12%\n" +
 	"\x0emigrating_from\x18\n" +
-	" \x01(\rR\rmigratingFrom2v\n" +
+	" \x01(\rR\rmigratingFrom\x12\x1c\n" +
+	"\tsuccessor\x18\v \x01(\x06R\tsuccessor2v\n" +
 	"\aMembers\x126\n" +
 	"\bExchange\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip\x123\n" +
 	"\x05Greet\x12\x14.waybill.wire.Gossip\x1a\x14.waybill.wire.Gossip2\x95\x01\n" +

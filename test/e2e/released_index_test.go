@@ -16,13 +16,14 @@ import (
 func TestImportUnderAnIndexBesideAReleasedProgram(t *testing.T) {
 	const rows = 40_000
 	c, old := newMixedCluster(t), buildReleased(t, lastRelease)
-	c.node(old, 0)
-	c.node(binary, 1)
-	c.node(binary, 2)
+	nodes := c.nodes(old)
 	c.output(old, "init")
-	eventually(t, "the index is made", func() bool {
-		return c.run(old, "index", "create", "by-depot", "--prefix", "row/", "--on", "depot").Wait() == nil
-	})
+	c.output(old, "index", "create", "by-depot", "--prefix", "row/", "--on", "depot")
+	for _, i := range []int{1, 2} {
+		nodes[i].interrupt().requireExit(0)
+		c.node(binary, i)
+		eventually(t, "the cluster is healthy", func() bool { return c.run(old, "status").Wait() == nil })
+	}
 	for i, address := range c.addresses[:3] {
 		text := new(strings.Builder)
 		text.WriteString("id,depot,note\n")

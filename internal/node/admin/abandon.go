@@ -139,7 +139,7 @@ func (f findings) judgeAwaited(r report) {
 	}
 	awaited := awaitedBy(f.nodes)
 	if f.orAbandon(awaited...) != "" {
-		r.note("Do not abandon a node on which 'waybill recover' has given these nodes up: all that they then write is set aside when it starts.")
+		r.note("Do not abandon a node on which 'waybill recover' has given these nodes up: they would serve old rows until it starts, and it would lack all that they then write.")
 	}
 	for _, node := range awaited[:min(len(awaited), maxExamples)] {
 		if slices.ContainsFunc(f.nodes, func(n *api.Node) bool { return n.Id == node && n.Live && n.Life > 0 }) {

@@ -12,7 +12,7 @@ import (
 // Advice says, a sentence at a time, which rows may be wrong, which transactions may show in part, and how to make them whole.
 func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	const around = "'waybill revert --from FROM --to TO --to T' for the keys on each side of them"
-	lines = p.oddAdvice()
+	lines = append(p.oddAdvice(), p.rejoinAdvice()...)
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	if slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.Span.Overlaps(keys.Txns) }) {
 		say("outcomes under callers' own IDs may be lost, so the repeat of a transaction that is kept can fail with too_old")

@@ -150,12 +150,19 @@ func TestSurvivorsOfHalfOrFewerBecomeAnotherCluster(t *testing.T) {
 	require.NoError(t, c.putAt(survivor, key(1), "survivor"))
 	require.NoError(t, c.putAt(lost[0], key(1), "cut off"))
 
-	p.set()
-	time.Sleep(20 * time.Second)
-	require.Equal(t, "survivor", c.getAt(survivor, key(1)))
 	require.Equal(t, "cut off", c.getAt(lost[1], key(1)))
 	_, err := waybill.Open(c.ctx, c.Endpoints())
 	require.ErrorContains(t, err, c.nameAt(survivor), "a client must choose")
+
+	// Bug 4014.
+	p.set()
+	for _, i := range lost {
+		require.ErrorContains(t, c.AwaitExit(i), "goes on as cluster "+c.nameAt(survivor))
+	}
+	time.Sleep(20 * time.Second)
+	require.Equal(t, "survivor", c.getAt(survivor, key(1)))
+	_, err = server.Start(c.Config(lost[0]))
+	require.ErrorContains(t, err, "may have the only copy of some writes")
 
 	for _, i := range lost {
 		c.Wipe(i)
@@ -213,4 +220,7 @@ func TestSurvivorStartsThoughItsJoinListLeadsOnlyToTheOldCluster(t *testing.T) {
 	node := must(server.Start(cfg))
 	defer node.Close()
 	require.Eventually(t, func() bool { return node.Ready() == nil }, servertest.Patience, poll)
+	for _, i := range lost {
+		require.ErrorContains(t, c.AwaitExit(i), "goes on as cluster")
+	}
 }

@@ -55,9 +55,11 @@ type Plan struct {
 	spent []*Replica
 	// earlier has the changes, stores and generations of the plans that this one completes.
 	earlier Loss
-	// standbyEnd is the last end of a standby, and following says that some range remains a standby's.
-	standbyEnd share.Standby
-	following  bool
+	// standbyEnd is the last end of a standby, and standbyBegun any start after that. following says that some range remains a standby's.
+	standbyEnd, standbyBegun share.Standby
+	following                bool
+	// missedRejoin are the replicas that were dropped for that.
+	missedRejoin []*Replica
 	// unmarked says that commits may keep their writes, and have neither an outcome nor a receipt.
 	unmarked bool
 }
@@ -89,16 +91,24 @@ func NewPlan(surveys []*Survey, lost []uint32) (*Plan, error) {
 
 // decide works out the changes and what they give up, in place of any that it has worked out before.
 func (p *Plan) decide() error {
-	*p = Plan{RPC: p.RPC, LostAt: p.LostAt, clusters: p.clusters, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best, dropped: p.dropped}
+	*p = Plan{
+		RPC: p.RPC, LostAt: p.LostAt, clusters: p.clusters, surveys: p.surveys, lost: p.lost, latest: p.latest, best: p.best,
+		dropped: p.dropped, missedRejoin: p.missedRejoin,
+	}
 	for r := range p.dropped {
 		p.spend(p.rootOf(r)) // It may have no keys left, and so be in no change.
 	}
 	pieces, gaps := p.choose()
 	p.pick(p.unserved(pieces))
+	if dropped, err := p.dropGivenUp(); err != nil {
+		return err
+	} else if dropped {
+		return p.decide()
+	}
 	if err := p.fill(gaps); err != nil {
 		return err
 	}
-	p.findStandbyEnd(pieces)
+	p.findStandby(pieces)
 	p.findDoubts(pieces)
 	slices.SortFunc(p.Changes, func(a, b Change) int { return bytes.Compare(a.Span.Start, b.Span.Start) })
 	return cmp.Or(p.checkNotRepeated(), p.checkTablesCurrent(), p.checkServedAreSpared())

@@ -159,7 +159,7 @@ func startIncarnation(n *Node, identity *wire.Identity) (*incarnation, error) {
 	wire.RegisterSealsServer(inc.server, sealServer{inc: inc})
 	inc.publish()
 	inc.background(gossip.Run, inc.keepRoster, inc.keepPublishing, inc.register, inc.raiseClusterVersion, inc.clearVacantRange, inc.healDamage, inc.scrub, inc.watchUnserved)
-	inc.background(inc.keepShowingRuns, inc.settleContests, inc.inquire(recovered), inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
+	inc.background(inc.keepShowingRuns, inc.settleContests, inc.yieldToSuccessor, inc.inquire(recovered), inc.asides.watch, inc.keepReadingClocks, inc.watchSpeed, inc.keepHeedingRevocations)
 	inc.background(inc.storeEvents, inc.sweepEvents, inc.tellOfMembers, inc.tellOfRanges, inc.keepOrders(n.dir.Store().Root), inc.keepInformed)
 	return inc, nil
 }

@@ -72,7 +72,8 @@ func (inc *incarnation) answerRoll(call *wire.Roll) *wire.Roll {
 		default:
 		}
 	}
-	return &wire.Roll{Plan: inc.recovery.Order().Plan, CarriedOut: true}
+	order := inc.recovery.Order()
+	return &wire.Roll{Plan: order.Plan, CarriedOut: true, Formerly: order.Formerly}
 }
 
 func errRival(store wire.StoreID) error {

@@ -134,6 +134,8 @@ func (n *Node) startStore(identity *wire.Identity, err error) error {
 			n.cfg.Dir, clusterid.Name(identity.Cluster), clusterid.Name(n.cfg.Cluster))
 	case pending != nil && !pending.Order.Running():
 		err = n.beginMuster(identity, pending)
+	case identity.Successor != 0:
+		err = errSuperseded(n.cfg.Dir, identity.Successor)
 	case identity.Displaced:
 		err = preflight.Displaced(n.cfg.Dir, identity, "another has taken over")
 	case identity.Retired:

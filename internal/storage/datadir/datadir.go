@@ -166,6 +166,11 @@ func (d *Dir) Displace(id *wire.Identity) error {
 	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store, Retired: true, Displaced: true})
 }
 
+// Supersede is Displace for a store that a recovery has left behind, in making another cluster of its survivors.
+func (d *Dir) Supersede(id *wire.Identity, successor uint64) error {
+	return d.writeIdentity(d.Store(), &wire.Identity{Cluster: id.Cluster, Store: id.Store, Retired: true, Displaced: true, Successor: successor})
+}
+
 // Replace makes a new store, which fill must write durably and close, and puts it in place of the
 // current one. It returns where that one went, if there was one. A crash leaves one or the other.
 func (d *Dir) Replace(id *wire.Identity, fill func(Paths) error) (aside string, err error) {

@@ -100,7 +100,7 @@ func (w work) rename() error {
 		return nil
 	}
 	identity := w.store.Identity.CloneVT()
-	identity.Cluster, identity.Retired, identity.Displaced = w.Cluster, false, false
+	identity.Cluster, identity.Retired, identity.Displaced, identity.Successor = w.Cluster, false, false, 0
 	return w.store.Amend(identity)
 }
 
@@ -175,6 +175,7 @@ func (w work) settle(r Spent) error {
 	m.State.Merge, m.State.FrozenFor = nil, 0
 	m.State.LostUntil = m.Progress.Floor // X7: outcomes may be among the writes that it never got.
 	m.State.Spared = nil
+	w.enlist(&m)
 	w.StandbyEnd.End(&m)
 	if err := w.fenceUnreconciled(&m); err != nil {
 		return err
@@ -272,9 +273,7 @@ func (w work) descriptor(p Piece, pinned bool) *wire.Descriptor {
 func (w work) createEmpty() error {
 	for _, p := range w.Empty {
 		m := command.NewMachine(&command.State{Oldest: w.now, LostUntil: w.now, Range: w.descriptor(p, true)}, w.now)
-		if keys.BackedUp.Overlaps(p.Span) {
-			m.State.Standby = w.Unloaded.CloneVT()
-		}
+		w.enlist(&m)
 		w.StandbyEnd.End(&m)
 		w.outdateIndexes(&m)
 		if err := w.store.Engine.Remove(p.Span, replica.Locals(m)...); err != nil {

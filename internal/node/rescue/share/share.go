@@ -56,7 +56,7 @@ type Share struct {
 	LastNode   uint32
 	// StandbyEnd is the last end of a standby that any survivor knows of.
 	StandbyEnd Standby
-	// Unloaded, if the cluster is a standby, is the state in which Empty ranges wait for its job to load them.
+	// Unloaded, if the cluster is a standby, is the state in which the ranges that have none of its rows wait for its job to load them.
 	Unloaded *command.Standby `json:",omitempty"`
 
 	// The rest is for a store that runs. Changed are the keys of all changes, and Withheld those in which this store has work.

@@ -11,11 +11,16 @@ type Standby struct {
 	Job                        uint64        `json:",string"`
 	Created, Complete, OwnFrom hlc.Timestamp `json:",string"`
 	Ended                      bool
+	// Rejoins says that the job took a cluster with rows back, and GivingUp that a replica has yet to drop the later ones.
+	Rejoins, GivingUp bool `json:",omitempty"`
 }
 
 // StandbyOf returns what a range's state says. That may be nil.
 func StandbyOf(s *command.Standby) Standby {
-	return Standby{s.GetJob(), s.GetCreated(), s.GetComplete(), s.GetOwnFrom(), s.GetPhase() == command.Standby_ENDED}
+	return Standby{
+		Job: s.GetJob(), Created: s.GetCreated(), Complete: s.GetComplete(), OwnFrom: s.GetOwnFrom(),
+		Ended: s.GetPhase() == command.Standby_ENDED, Rejoins: s.GetRejoined() != 0, GivingUp: s.GetGivingUp(),
+	}
 }
 
 // Follows reports whether a job has begun and not ended.
@@ -35,4 +40,12 @@ func (s Standby) End(m *command.Machine) {
 		Job: s.Job, Created: s.Created, Phase: command.Standby_ENDED, Complete: s.Complete, Shown: s.Complete, OwnFrom: s.OwnFrom,
 	}
 	m.Progress.Written = m.Progress.Floor // It may have mirrored versions after its complete time.
+}
+
+// enlist gives a changed range to the standby whose start it has missed, or that it has no state from. As an ordinary
+// range it would take writes, and call the primary's rows absent (S1, S2).
+func (s *Share) enlist(m *command.Machine) {
+	if keys.BackedUp.Overlaps(m.State.Range.Span()) && m.State.Standby.GetCreated() < s.Unloaded.GetCreated() {
+		m.State.Standby = s.Unloaded.CloneVT()
+	}
 }
