@@ -664,7 +664,7 @@ func (x *ImportSpec) GetUnproven() bool {
 // ImportFormat says how a file's records become rows. Every field may be left out.
 type ImportFormat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "csv" or "jsonl".
+	// "csv", "jsonl" or "parquet".
 	Syntax string `protobuf:"bytes,1,opt,name=syntax,proto3" json:"syntax,omitempty"`
 	// Makes each key from a record's fields, as in "shipment/{id}". The value is the record as JSON.
 	KeyTemplate string `protobuf:"bytes,2,opt,name=key_template,json=keyTemplate,proto3" json:"key_template,omitempty"`
@@ -680,7 +680,10 @@ type ImportFormat struct {
 	// The line of each CSV file that is its header, from 1. The default is the only one that can be.
 	HeaderLine uint32 `protobuf:"varint,7,opt,name=header_line,json=headerLine,proto3" json:"header_line,omitempty"`
 	// CSV cells that look marked for a spreadsheet, such as '007, are stored as they are. The default refuses them.
-	KeepMarks     bool `protobuf:"varint,8,opt,name=keep_marks,json=keepMarks,proto3" json:"keep_marks,omitempty"`
+	KeepMarks bool `protobuf:"varint,8,opt,name=keep_marks,json=keepMarks,proto3" json:"keep_marks,omitempty"`
+	// The caller reads any Parquet that it streams by the rules of protocol 8, and the cluster must read the URLs so too. Earlier
+	// releases give other values, and refuse this field.
+	SameParquet   bool `protobuf:"varint,9,opt,name=same_parquet,json=sameParquet,proto3" json:"same_parquet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +770,13 @@ func (x *ImportFormat) GetHeaderLine() uint32 {
 func (x *ImportFormat) GetKeepMarks() bool {
 	if x != nil {
 		return x.KeepMarks
+	}
+	return false
+}
+
+func (x *ImportFormat) GetSameParquet() bool {
+	if x != nil {
+		return x.SameParquet
 	}
 	return false
 }
@@ -1383,7 +1393,7 @@ const file_api_import_proto_rawDesc = "" +
 	"\vOnDuplicate\x12\x12\n" +
 	"\x0eDUPLICATE_FAIL\x10\x00\x12\x13\n" +
 	"\x0fDUPLICATE_FIRST\x10\x01\x12\x12\n" +
-	"\x0eDUPLICATE_LAST\x10\x02\"\xfa\x01\n" +
+	"\x0eDUPLICATE_LAST\x10\x02\"\x9d\x02\n" +
 	"\fImportFormat\x12\x16\n" +
 	"\x06syntax\x18\x01 \x01(\tR\x06syntax\x12!\n" +
 	"\fkey_template\x18\x02 \x01(\tR\vkeyTemplate\x12\x1c\n" +
@@ -1394,7 +1404,8 @@ const file_api_import_proto_rawDesc = "" +
 	"\vheader_line\x18\a \x01(\rR\n" +
 	"headerLine\x12\x1d\n" +
 	"\n" +
-	"keep_marks\x18\b \x01(\bR\tkeepMarks\"\x8a\x01\n" +
+	"keep_marks\x18\b \x01(\bR\tkeepMarks\x12!\n" +
+	"\fsame_parquet\x18\t \x01(\bR\vsameParquet\"\x8a\x01\n" +
 	"\n" +
 	"ImportRows\x12\x14\n" +
 	"\x05input\x18\x01 \x01(\rR\x05input\x12\x12\n" +

@@ -320,6 +320,7 @@ func (m *ImportFormat) CloneVT() *ImportFormat {
 	r.DeleteIf = m.DeleteIf
 	r.HeaderLine = m.HeaderLine
 	r.KeepMarks = m.KeepMarks
+	r.SameParquet = m.SameParquet
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1255,6 +1256,16 @@ func (m *ImportFormat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SameParquet {
+		i--
+		if m.SameParquet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.KeepMarks {
 		i--
 		if m.KeepMarks {
@@ -1844,6 +1855,9 @@ func (m *ImportFormat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeaderLine))
 	}
 	if m.KeepMarks {
+		n += 2
+	}
+	if m.SameParquet {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4006,6 +4020,26 @@ func (m *ImportFormat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepMarks = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SameParquet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SameParquet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6668,6 +6702,26 @@ func (m *ImportFormat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepMarks = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SameParquet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SameParquet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

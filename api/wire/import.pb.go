@@ -78,9 +78,11 @@ type SortBlobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"fixed64,1,opt,name=job,proto3" json:"job,omitempty"`
 	// An index into ImportSpec.inputs, and that input's name.
-	Input         uint32            `protobuf:"varint,2,opt,name=input,proto3" json:"input,omitempty"`
-	Url           string            `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
-	Format        *api.ImportFormat `protobuf:"bytes,4,opt,name=format,proto3" json:"format,omitempty"`
+	Input  uint32            `protobuf:"varint,2,opt,name=input,proto3" json:"input,omitempty"`
+	Url    string            `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	Format *api.ImportFormat `protobuf:"bytes,4,opt,name=format,proto3" json:"format,omitempty"`
+	// The columns in the folders' names that hold text in some input of the import.
+	TextFolders   []string `protobuf:"bytes,5,rep,name=text_folders,json=textFolders,proto3" json:"text_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +141,13 @@ func (x *SortBlobRequest) GetUrl() string {
 func (x *SortBlobRequest) GetFormat() *api.ImportFormat {
 	if x != nil {
 		return x.Format
+	}
+	return nil
+}
+
+func (x *SortBlobRequest) GetTextFolders() []string {
+	if x != nil {
+		return x.TextFolders
 	}
 	return nil
 }
@@ -805,12 +814,13 @@ var File_api_wire_import_proto protoreflect.FileDescriptor
 
 const file_api_wire_import_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/wire/import.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"}\n" +
+	"\x15api/wire/import.proto\x12\fwaybill.wire\x1a\x10api/import.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\"\xa0\x01\n" +
 	"\x0fSortBlobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x06R\x03job\x12\x14\n" +
 	"\x05input\x18\x02 \x01(\rR\x05input\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x120\n" +
-	"\x06format\x18\x04 \x01(\v2\x18.waybill.v1.ImportFormatR\x06format\"8\n" +
+	"\x06format\x18\x04 \x01(\v2\x18.waybill.v1.ImportFormatR\x06format\x12!\n" +
+	"\ftext_folders\x18\x05 \x03(\tR\vtextFolders\"8\n" +
 	"\fSortProgress\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\"c\n" +

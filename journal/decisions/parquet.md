@@ -35,4 +35,32 @@ so the pages' headers are read first where a row group is large.
 
 A wrong guess: that the library reads all that Arrow writes. See [bug 2540](../bugs/2540-arrow-null-counts.md).
 
-Its time and memory are in [the measurements](../measurements/data-out.md).
+Its time and memory, with the library's page reader, are in [the measurements](../measurements/data-out.md).
+
+### Reading pages
+
+The library decodes a page whole. That gave wrong integers ([4005](../bugs/4005-parquet-wide-deltas.md)), ended nodes ([4040](../bugs/4040-parquet-ends-nodes.md)), and refused sound files (2540, [4081](../bugs/4081-sound-parquet-refused.md)).
+
+| Option | Verdict |
+|---|---|
+| Charge each page by its count of values, and refuse what does not fit | Not built. 500 columns of a million rows need 2.5 GB so, and that ordinary file would be refused on every node |
+| Mend each page before the library sees it, and cut long ones | Not built. To cut a page is to decode its levels, runs and differences, and then to encode them again |
+| Decode a value at a time | Chosen. Only RLE and the differences take any work, and the mending for 2540 already read the first. The library still gives the types, Thrift and ALP |
+
+A decoder holds offsets and no bytes. So where a row group's pages do not fit, its columns take turns: each loads its page, copies a window of values, and drops the page.
+A node of 1 GiB then reads DuckDB's default row group of 200 random columns (187 MiB) in 12 s, which the limit of 64 MiB had refused. Keeping the pages in a scratch file would read less, but the client has no such place, and a node's may be full.
+Which bytes are read now depends on a node's memory, so an input's checksum is over its rows.
+
+The first version passed the library's `Value` through each layer, and took 11.1 s of CPU for 3 million rows of six columns. With a pointer to the levels and bytes it takes 4.1 s, on a busy machine.
+
+### Values that the format leaves open
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Digits of a second | Always nine | The unit's own. pandas 2 writes nanoseconds and pandas 3 microseconds, and `.250Z` sorts after `.250001Z` |
+| Durations | A number of seconds | `PT90S`, which does not sort |
+| A folder's type | Numbers if all the import's values are whole numbers, as DuckDB and pyarrow have it | Each file by itself, which makes `zip=12345` a number and `zip=01234` a string. Always strings, which no writer reads back |
+| Spark's legacy timestamps before 1900, outside UTC | Refused | Go's table of zones. Spark's answer depends on its Java's, and nodes' tables could differ |
+| A cluster of two releases | Nodes read no Parquet before protocol 8. A client that has a URL and any Parquet sets a field, which earlier nodes refuse | The old rules until then, which are the wrong numbers |
+
+The random tables met three faults of the writers themselves. pyarrow 25 and fastparquet cannot read some of their own pages of version 2, and Spark 4.1's vectorized reader garbles some strings. The import gave the values that were written in each case.

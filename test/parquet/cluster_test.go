@@ -24,11 +24,14 @@ import (
 	"github.com/tallowmere/waybill/test/simulate"
 )
 
+// onRealTime names the tests that need no simulated time, and take flags.
+var onRealTime []string
+
 func TestMain(m *testing.M) {
 	if err := os.Setenv("AWS_EC2_METADATA_DISABLED", "true"); err != nil {
 		panic(err)
 	}
-	simulate.Main(m)
+	simulate.Main(m, onRealTime...)
 }
 
 // world is three nodes and a blob server.
@@ -41,11 +44,16 @@ type world struct {
 	endpoint, bucket string
 }
 
-func start(t *testing.T) *world {
+func start(t *testing.T, options ...func(*server.Config)) *world {
 	w := &world{t: t, blobs: blobtest.NewFaulty(blob.Open)}
 	endpoint, dir := s3test.Serve(t)
 	w.endpoint, w.bucket = endpoint, filepath.Join(dir, "test")
-	w.Cluster = servertest.Start(t, 3, func(cfg *server.Config) { cfg.Blobs = w.blobs.Open })
+	w.Cluster = servertest.Start(t, 3, func(cfg *server.Config) {
+		cfg.Blobs = w.blobs.Open
+		for _, option := range options {
+			option(cfg)
+		}
+	})
 	var err error
 	w.db, err = waybill.Open(t.Context(), w.Endpoints())
 	require.NoError(t, err)

@@ -22,6 +22,7 @@ var requestFields = map[protoreflect.FullName]uint32{
 	"waybill.v1.CreateIndexRequest.prefix":       uint32(Indexes),
 	"waybill.v1.DropIndexRequest.id":             uint32(Indexes),
 	"waybill.v1.DropIndexRequest.name":           uint32(Indexes),
+	"waybill.v1.ImportFormat.same_parquet":       uint32(ExactParquet),
 	"waybill.v1.ImportSpec.unproven":             0, // An earlier node that comes to run the job can only refuse more.
 	"waybill.v1.ReleaseBackupRequest.no_standby": 0,
 	"waybill.v1.ListRangesRequest.with_system":   0,
@@ -110,6 +111,9 @@ func (n *Need) add(m protoreflect.Message) {
 	}
 	if spec, ok := m.Interface().(*api.ImportSpec); ok && nodesFormatKeys(spec) {
 		n.raise(uint32(KeyFormats), "a format in the key template of a URL")
+	}
+	if format, ok := m.Interface().(*api.ImportFormat); ok && format.SameParquet {
+		n.raise(uint32(ExactParquet), "an import of Parquet with a URL")
 	}
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		n.raise(requestFields[field.FullName()], cmp.Or(wholeRequests[m.Descriptor().Name()], string(field.Name())))

@@ -32,28 +32,38 @@ func (s *Service) SortBlob(req *wire.SortBlobRequest, stream wire.ImportWorker_S
 		untold, told = 0, time.Now()
 	}
 	defer tell()
-	return s.sort(stream.Context(), req.Job, &intake{
+	in := &intake{
 		inputs: map[uint32]*wire.RunSet_Input{req.Input: input},
 		name:   func(uint32) string { return req.Url },
-		read: func(ctx context.Context, emit emitFunc) error {
-			object, err := openObject(ctx, s.cfg.Blobs, req.Url)
-			if err != nil {
-				return err
-			}
-			sum := crc32.NewIEEE()
-			pay := payer{ctx, s.cfg.Protocol.Throttle}
-			pieces := &objectPieces{of: object, ctx: ctx, pay: pay}
-			err = format.ReadIn(ctx, s.room, source.Input{Index: req.Input, Name: req.Url, Emit: emit, Seek: pieces.seek},
-				io.TeeReader(object, io.MultiWriter(sum, pay)))
-			input.Checksum = sum.Sum32() + pieces.sum.Load()
-			return err
-		},
 		progress: func(rows uint64) {
 			if untold += rows; time.Since(told) >= tellEvery {
 				tell()
 			}
 		},
-	})
+	}
+	in.read = func(ctx context.Context, emit emitFunc) error {
+		object, err := openObject(ctx, s.cfg.Blobs, req.Url)
+		if err != nil {
+			return err
+		}
+		sum := crc32.NewIEEE()
+		pay := payer{ctx, s.cfg.Protocol.Throttle}
+		seek := func(read func(io.ReaderAt, int64) error) error {
+			if err := s.mayReadParquet(ctx); err != nil {
+				return err
+			}
+			// Which bytes are read, and how often, depends on the node's memory. So the rows are summed, with their places.
+			in.checksum = rowChecksum(api.ImportSpec_DUPLICATE_LAST)
+			return (&objectPieces{of: object, ctx: ctx, pay: pay}).seek(read)
+		}
+		err = format.ReadIn(ctx, s.room, source.Input{Index: req.Input, Name: req.Url, Emit: emit, Seek: seek, TextFolders: req.TextFolders},
+			io.TeeReader(object, io.MultiWriter(sum, pay)))
+		if in.checksum == nil {
+			input.Checksum = sum.Sum32()
+		}
+		return err
+	}
+	return s.sort(stream.Context(), req.Job, in)
 }
 
 // payer pays for text before it is parsed. If only the rows were paid for, all parsers would start at once.

@@ -2,9 +2,7 @@ package importer
 
 import (
 	"context"
-	"hash/crc32"
 	"io"
-	"sync/atomic"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/backups/blob"
@@ -15,8 +13,6 @@ type objectPieces struct {
 	of  *objectReader
 	ctx context.Context
 	pay payer
-	// sum adds up the pieces' checksums, so it does not depend on their order.
-	sum atomic.Uint32
 }
 
 func (p *objectPieces) seek(read func(io.ReaderAt, int64) error) error {
@@ -37,7 +33,6 @@ func (p *objectPieces) ReadAt(into []byte, offset int64) (n int, end error) {
 	if err := p.of.store.CopyRange(blob.OneVersion(p.ctx, p.of.object), p.of.object.Name, offset, int64(len(into)), blob.Slice(into)); err != nil {
 		return 0, api.AsError(err)
 	}
-	p.sum.Add(crc32.ChecksumIEEE(into))
 	n, _ = p.pay.Write(into) // It only waits.
 	return n, end
 }

@@ -131,6 +131,10 @@ func (t *task) describeOne(ctx context.Context, store wire.StoreID, req *wire.De
 
 // sortMissing has the inputs that are not in the inventory sorted: streamed ones here, and blobs on any node.
 func (t *task) sortMissing(ctx context.Context, have *inventory) error {
+	textFolders, err := t.textFolders(ctx)
+	if err != nil {
+		return err
+	}
 	var rows atomic.Uint64
 	progress := func(more uint64) { t.job.Report(api.PhaseReading, have.rows+rows.Add(more), 0, "rows") }
 	var mu sync.Mutex // guards t.sorters
@@ -144,7 +148,7 @@ func (t *task) sortMissing(ctx context.Context, have *inventory) error {
 			streams[uint32(i)], t.sorters[t.self()] = &wire.RunSet_Input{Index: uint32(i)}, true
 			continue
 		}
-		req := &wire.SortBlobRequest{Job: t.job.ID(), Input: uint32(i), Url: in.Name, Format: t.spec.Format}
+		req := &wire.SortBlobRequest{Job: t.job.ID(), Input: uint32(i), Url: in.Name, Format: t.spec.Format, TextFolders: textFolders}
 		tasks = append(tasks, dispatch.Task{Do: func(ctx context.Context, conn grpc.ClientConnInterface) error {
 			store, err := sortBlob(ctx, conn, req, progress)
 			mu.Lock()

@@ -66,6 +66,8 @@ type Config struct {
 	Standby func() bool
 	// Cluster is the cluster's ID.
 	Cluster uint64
+	// ClusterVersion, if it is set, returns that version. It asks the cluster if the wanted one may have come lately.
+	ClusterVersion func(ctx context.Context, wanted uint32) (uint32, error)
 	// IdleLimit is how long a stream may be silent. Zero means a minute.
 	IdleLimit time.Duration
 }

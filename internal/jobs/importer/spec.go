@@ -23,6 +23,9 @@ func (s *Service) CheckImport(ctx context.Context, spec *api.ImportSpec) (*api.C
 	if err := checkSpec(spec); err != nil {
 		return nil, err
 	}
+	if err := s.checkParquet(ctx, spec); err != nil {
+		return nil, err
+	}
 	if err := clusterid.Check(spec.ReadIn, s.cfg.Cluster); err != nil {
 		return nil, err
 	}

@@ -43,8 +43,8 @@ func (inc *incarnation) startServices(n *Node) {
 	}
 	imports := importer.New(importer.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, InTurn: inTurn, Standby: inc.takesNoWrites,
-		Cluster: inc.identity.Cluster,
-		FS:      inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
+		Cluster: inc.identity.Cluster, ClusterVersion: inc.clusterVersion,
+		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,
 	})
 	inc.network.ServeRows(protocol.OfferBlocks(), forJobs.source(imports.SendSorted))

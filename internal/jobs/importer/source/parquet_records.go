@@ -6,10 +6,28 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/jobs/importer/source/pages"
 )
+
+var errLongRecord = fmt.Errorf("the record is over the limit of %d bytes for a value", api.MaxValueBytes)
+
+// leafReader gives the values of one column of a row group. Each is valid until the next is asked for.
+type leafReader struct {
+	read   func(*pages.Entry) error
+	peeked bool
+	entry  pages.Entry
+	err    error
+}
+
+// peek reads the next entry without taking it, or returns io.EOF.
+func (l *leafReader) peek() error {
+	if !l.peeked && l.err == nil {
+		l.err = l.read(&l.entry)
+		l.peeked = l.err == nil
+	}
+	return l.err
+}
 
 // recordReader puts a row group's records together from their columns, as JSON.
 type recordReader struct {
@@ -20,28 +38,43 @@ type recordReader struct {
 	damage error
 }
 
-func (r *recordReader) peek(leaf int) parquet.Value {
-	v, err := r.leaves[leaf].peek()
-	if errors.Is(err, io.EOF) {
-		err = errors.New("a column has fewer values than its row group has rows")
+func (r *recordReader) readFrom(leaf int, read func(*pages.Entry) error) {
+	for len(r.leaves) <= leaf {
+		r.leaves = append(r.leaves, leafReader{})
 	}
-	if r.damage == nil {
-		r.damage = err
-	}
-	return v
+	r.leaves[leaf].read = read
 }
 
-func (r *recordReader) next(leaf int) parquet.Value {
-	v := r.peek(leaf)
-	if l := &r.leaves[leaf]; len(l.left) > 0 {
-		l.left = l.left[1:]
+func (r *recordReader) peek(leaf int) *pages.Entry {
+	l := &r.leaves[leaf]
+	if !l.peeked {
+		r.advance(l)
 	}
-	return v
+	return &l.entry
 }
+
+func (r *recordReader) advance(l *leafReader) {
+	err := l.peek()
+	if err == nil || r.damage != nil {
+		return
+	}
+	r.damage = err
+	if errors.Is(err, io.EOF) {
+		r.damage = errors.New("a column has fewer values than its row group has rows")
+	}
+}
+
+func (r *recordReader) next(leaf int) *pages.Entry {
+	e := r.peek(leaf)
+	r.leaves[leaf].peeked = false
+	return e
+}
+
+func (r *recordReader) isNull(c *column, e *pages.Entry) bool { return r.damage != nil || c.isNull(e) }
 
 // lacks reports whether a column is null or has no element here, and then passes over the one value that each of its leaves has for that.
 func (r *recordReader) lacks(c *column) bool {
-	if r.peek(c.firstLeaf).DefinitionLevel() >= c.defined && r.damage == nil {
+	if r.peek(c.firstLeaf).Definition >= c.defined && r.damage == nil {
 		return false
 	}
 	for leaf := c.firstLeaf; leaf < c.endLeaf; leaf++ {
@@ -52,11 +85,12 @@ func (r *recordReader) lacks(c *column) bool {
 
 // readCell gives the next value of a column that is not nested as text, without taking it.
 func (r *recordReader) readCell(c *column, into *field) (err error) {
-	v := r.peek(c.firstLeaf)
-	if *into = (field{null: true}); v.IsNull() {
+	e := r.peek(c.firstLeaf)
+	if r.isNull(c, e) {
+		*into = field{null: true}
 		return nil
 	}
-	if r.text, err = c.scalar.text(r.text[:0], v); err != nil {
+	if r.text, err = c.scalar.text(r.text[:0], c.kind.Value(e.Bytes)); err != nil {
 		return fmt.Errorf("the column %q %w", c.name, err)
 	}
 	*into = field{text: string(r.text), present: true}
@@ -81,11 +115,13 @@ func (r *recordReader) appendElements(c *column, open, end byte, appendOne func(
 		if err := appendOne(); err != nil {
 			return err
 		}
-		if r.json = append(r.json, ','); len(r.json) > maxRecordBytes {
-			return fmt.Errorf("the record is over the limit of %d bytes for a value", api.MaxValueBytes)
+		if len(r.json) > maxRecordBytes {
+			return errLongRecord
 		}
-		v, err := r.leaves[c.firstLeaf].peek()
-		if more = err == nil && v.RepetitionLevel() >= c.repeats; err != nil && !errors.Is(err, io.EOF) {
+		r.json = append(r.json, ',')
+		err := r.leaves[c.firstLeaf].peek()
+		more = err == nil && r.peek(c.firstLeaf).Repetition >= c.repeats
+		if err != nil && !errors.Is(err, io.EOF) {
 			r.damage = err
 		}
 	}
@@ -99,15 +135,10 @@ func (r *recordReader) closeWith(end byte) {
 }
 
 // appendPresent takes a value that is not null, or one element.
-func (r *recordReader) appendPresent(c *column) (err error) {
+func (r *recordReader) appendPresent(c *column) error {
 	switch {
 	case c.scalar != nil:
-		if v := r.next(c.firstLeaf); v.IsNull() {
-			r.json = append(r.json, "null"...)
-		} else if r.json, err = c.scalar.json(r.json, v); err != nil {
-			return fmt.Errorf("the column %q %w", c.name, err)
-		}
-		return nil
+		return r.appendScalar(c)
 	case c.shape == wrapper:
 		return r.appendColumn(c.children[0])
 	case c.shape == dictionary:
@@ -122,6 +153,21 @@ func (r *recordReader) appendPresent(c *column) (err error) {
 		r.json = append(r.json, ',')
 	}
 	r.closeWith('}')
+	return nil
+}
+
+func (r *recordReader) appendScalar(c *column) (err error) {
+	e := r.next(c.firstLeaf)
+	switch {
+	case r.isNull(c, e):
+		r.json = append(r.json, "null"...)
+		return nil
+	case len(r.json) > maxRecordBytes:
+		return errLongRecord
+	}
+	if r.json, err = c.scalar.json(r.json, c.kind.Value(e.Bytes)); err != nil {
+		return fmt.Errorf("the column %q %w", c.name, err)
+	}
 	return nil
 }
 

@@ -1,13 +1,21 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"unicode/utf8"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tallowmere/waybill/internal/jobs/importer/source/pages"
 )
+
+// maxDepth keeps a column's levels within a byte.
+const maxDepth = 255
 
 // shape says what a group of columns stands for in JSON. With the zero shape, that is an object.
 type shape int
@@ -32,27 +40,67 @@ type column struct {
 
 	// scalar is nil for a group.
 	scalar   *scalar
+	kind     parquet.Kind
 	shape    shape
 	children []*column
-	// unknown names a type that cannot be read.
-	unknown string
+	// unknown names a type that cannot be read, and instead what the column may be cast to, if that is not JSON or text.
+	unknown, instead string
+
+	// A column is either described by an element of the schema, or has its values computed from the rows' numbers, which start at zero.
+	element  *format.SchemaElement
+	computed func(row int64) parquet.Value
+	// leastIsNull says that the least 64-bit integer stands for null.
+	leastIsNull bool
+}
+
+func newColumn(name string, firstLeaf int) *column {
+	return &column{name: name, label: append(appendString(nil, name), ':'), firstLeaf: firstLeaf}
+}
+
+// addComputed gives the root a last column whose values lie in no page.
+func (c *column) addComputed(name string, as *scalar, value func(row int64) parquet.Value) {
+	added := newColumn(name, c.endLeaf)
+	c.endLeaf++
+	added.endLeaf, added.defined, added.scalar, added.kind, added.computed = c.endLeaf, 1, as, value(0).Kind(), value
+	c.children = append(c.children, added)
+}
+
+func (c *column) computedFrom(row int64) func(*pages.Entry) error {
+	return func(e *pages.Entry) error {
+		v := c.computed(row)
+		row++
+		e.Definition, e.Bytes = c.defined, v.AppendBytes(e.Bytes[:0])
+		if v.IsNull() {
+			e.Definition = 0
+		}
+		return nil
+	}
+}
+
+func (c *column) isNull(e *pages.Entry) bool {
+	return e.Definition < c.defined || c.leastIsNull && c.kind.Value(e.Bytes).Int64() == math.MinInt64
+}
+
+func (c *column) storage() pages.Column {
+	return pages.Column{Number: c.firstLeaf, Type: c.element.Type.V, Length: int(c.element.TypeLength.V), Defined: c.defined, Repeats: c.repeats}
 }
 
 func (c *column) nested() bool { return c.scalar == nil || c.repeated }
 
-// leaf returns the column beneath this one that holds values and has a given number.
-func (c *column) leaf(number int) *column {
-	for _, child := range c.children {
-		if number < child.endLeaf {
-			return child.leaf(number)
-		}
+// leaves appends the columns that hold this one's values.
+func (c *column) leaves(to []*column) []*column {
+	if c.scalar != nil {
+		return append(to, c)
 	}
-	return c
+	for _, child := range c.children {
+		to = child.leaves(to)
+	}
+	return to
 }
 
 func (c *column) supported() error {
 	if c.unknown != "" {
-		return fmt.Errorf("the column %q is %s, which cannot be imported; cast it to JSON or text", c.name, c.unknown)
+		return fmt.Errorf("the column %q is %s, which cannot be imported; cast it to %s", c.name, c.unknown, cmp.Or(c.instead, "JSON or text"))
 	}
 	if !utf8.ValidString(c.name) {
 		return fmt.Errorf("the name of the column %q is not UTF-8", c.name)
@@ -72,16 +120,20 @@ type schemaReader struct {
 }
 
 func readSchema(elements []format.SchemaElement) (*column, error) {
-	return (&schemaReader{elements: elements}).read(nil)
+	return (&schemaReader{elements: elements}).read(nil, 0)
 }
 
-func (s *schemaReader) read(parent *column) (*column, error) {
+func (s *schemaReader) read(parent *column, depth int) (*column, error) {
+	if depth > maxDepth {
+		return nil, fmt.Errorf("its columns are nested over %d deep", maxDepth)
+	}
 	if len(s.elements) == 0 {
 		return nil, errors.New("its schema is incomplete")
 	}
 	e := &s.elements[0]
 	s.elements = s.elements[1:]
-	c := &column{name: e.Name, label: append(appendString(nil, e.Name), ':'), firstLeaf: s.leaves}
+	c := newColumn(e.Name, s.leaves)
+	c.element = e
 	if parent != nil {
 		c.defined, c.repeats, c.repeated = parent.defined, parent.repeats, e.RepetitionType.V == format.Repeated
 		if e.RepetitionType.V != format.Required {
@@ -92,7 +144,7 @@ func (s *schemaReader) read(parent *column) (*column, error) {
 		}
 	}
 	for range e.NumChildren.V {
-		child, err := s.read(c)
+		child, err := s.read(c, depth+1)
 		if err != nil {
 			return nil, err
 		}
@@ -101,8 +153,8 @@ func (s *schemaReader) read(parent *column) (*column, error) {
 	switch {
 	case len(c.children) > 0:
 		c.findShape(e)
-	case e.Type.Valid:
-		c.scalar, s.leaves = scalarOf(e), s.leaves+1
+	case e.Type.Valid && parent != nil:
+		c.scalar, c.kind, s.leaves = scalarOf(e), parquet.Kind(e.Type.V), s.leaves+1
 		if !fits(e) {
 			c.unknown = "of a type that contradicts how it is stored"
 		}
@@ -122,12 +174,16 @@ func (c *column) findShape(e *format.SchemaElement) {
 		if !repeats {
 			return
 		}
-		if c.shape = wrapper; len(only.children) == 1 && !only.children[0].repeated && only.name != "array" && only.name != c.name+"_tuple" {
+		c.shape = wrapper
+		if len(only.children) == 1 && !only.children[0].repeated && only.name != "array" && only.name != c.name+"_tuple" {
 			only.shape = wrapper
 		}
 	case *format.MapType:
 		if repeats && len(only.children) == 2 {
 			c.shape = dictionary
+		}
+		if repeats && len(only.children) == 1 { // A map with no values is the list of its keys.
+			c.shape, only.shape = wrapper, wrapper
 		}
 	case *format.VariantType:
 		c.unknown = "a variant"

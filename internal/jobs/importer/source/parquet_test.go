@@ -19,13 +19,17 @@ import (
 )
 
 func readSeeking(room *Room, file []byte, at io.ReaderAt, spec *api.ImportFormat) ([]row, error) {
+	return readInput(room, Input{Name: "file.parquet"}, file, at, spec)
+}
+
+func readInput(room *Room, in Input, file []byte, at io.ReaderAt, spec *api.ImportFormat) ([]row, error) {
 	format, err := NewFormat(spec)
 	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
 	var rows []row
-	in := Input{Name: "file.parquet", Seek: func(read func(io.ReaderAt, int64) error) error { return read(at, int64(len(file))) }}
+	in.Seek = func(read func(io.ReaderAt, int64) error) error { return read(at, int64(len(file))) }
 	in.Emit = func(batch *api.ImportRows) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -65,15 +69,15 @@ func TestEveryTypeOfDuckDBImportsExactly(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []row{
 		{"1", `{"id":1,"text":"a \"b\"\nü<","bytes":"/wA=","yes":true,"tiny":-128,"u32":4294967295,"u64":18446744073709551615,"single":0.1,"double":1e+300,` +
-			`"small":-0.05,"medium":1234567890123.450,"large":-1234567890123456789012345678.0123456789,"day":"1969-12-31","clock":"23:59:59.000001",` +
-			`"local":"1969-12-31T23:59:59.999999","zoned":"2027-01-05T00:30:00Z","fine":"2027-01-05T09:30:00.123456789",` +
+			`"small":-0.05,"medium":1234567890123.450,"large":-1234567890123456789012345678.0123456789,"day":"1969-12-31","clock":"23:59:59.000001000",` +
+			`"local":"1969-12-31T23:59:59.999999000","zoned":"2027-01-05T00:30:00.000000000Z","fine":"2027-01-05T09:30:00.123456789",` +
 			`"span":{"months":1,"days":2,"milliseconds":3000},"uuid":"c4ca4238-a0b9-2382-0dcc-509a6f75849b","mood":"late","json":{"a":[1,2.50]},` +
 			`"lists":[[1,null],[],null],"route":{"to":"Oslo","legs":[{"km":1},null,{"km":null}]},"map":{"1":["x"],"2":null}}`, 1},
 		{"2", `{"id":2,"text":null,"bytes":null,"yes":null,"tiny":null,"u32":null,"u64":null,"single":null,"double":null,"small":null,"medium":null,` +
 			`"large":null,"day":null,"clock":null,"local":null,"zoned":null,"fine":null,"span":null,"uuid":null,"mood":null,"json":null,` +
 			`"lists":null,"route":null,"map":null}`, 2},
 		{"3", `{"id":3,"text":"","bytes":null,"yes":null,"tiny":null,"u32":null,"u64":null,"single":"NaN","double":"-Infinity","small":null,"medium":null,` +
-			`"large":null,"day":"infinity","clock":"24:00:00","local":"-infinity","zoned":null,"fine":null,"span":null,"uuid":null,"mood":null,"json":null,` +
+			`"large":null,"day":"infinity","clock":"24:00:00.000000000","local":"-infinity","zoned":null,"fine":null,"span":null,"uuid":null,"mood":null,"json":null,` +
 			`"lists":[],"route":{"to":null,"legs":[]},"map":{}}`, 3},
 	}, rows)
 }
@@ -88,8 +92,8 @@ func TestEveryTypeOfArrowImportsExactly(t *testing.T) {
 			first, second = "}", "}"
 		}
 		require.Equal(t, []row{
-			{"1", `{"id":1,"nothing":null,"depot":"Oslo","half":-1.5,"price":-0.50,"vast":1` + strings.Repeat("0", 50) + `,"seen":"2027-01-05T09:30:00.005` + zone +
-				`","clock":"09:30:01","fixed":"/wA=","pair":[1,2]` + first, 1},
+			{"1", `{"id":1,"nothing":null,"depot":"Oslo","half":-1.5,"price":-0.50,"vast":1` + strings.Repeat("0", 50) + `,"seen":"2027-01-05T09:30:00.005000000` + zone +
+				`","clock":"09:30:01.000000000","fixed":"/wA=","pair":[1,2]` + first, 1},
 			{"2", `{"id":2,"nothing":null,"depot":null,"half":null,"price":128.00,"vast":null,"seen":null,"clock":null,"fixed":null,"pair":[3,null]` + second, 2},
 		}, rows, name)
 	}

@@ -10,13 +10,14 @@ import (
 	"math"
 	"math/big"
 	"strconv"
-	"time"
 	"unicode/utf8"
 
 	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tallowmere/waybill/api"
 )
 
 // appender appends a value that is not null. Its error ends the sentence "the column ...".
@@ -36,10 +37,19 @@ func quoted(text func([]byte, parquet.Value) []byte) *scalar {
 	return &scalar{literal(text).text, func(to []byte, v parquet.Value) ([]byte, error) { return append(text(append(to, '"'), v), '"'), nil }}
 }
 
+var (
+	texts    = &scalar{appendText, appendQuoted}
+	booleans = literal(func(to []byte, v parquet.Value) []byte { return strconv.AppendBool(to, v.Boolean()) })
+	integers = literal(func(to []byte, v parquet.Value) []byte { return strconv.AppendInt(to, signed(v), 10) })
+)
+
 // fits reports whether an element's annotation suits the type in which its values are stored.
 func fits(e *format.SchemaElement) bool {
 	stored := e.Type.V
 	integer, fixed := stored == format.Int32 || stored == format.Int64, stored == format.FixedLenByteArray
+	if fixed && e.TypeLength.V < 0 {
+		return false
+	}
 	switch logicalTypeOf(e).(type) {
 	case *format.StringType, *format.EnumType, *format.JsonType:
 		return stored == format.ByteArray || fixed
@@ -49,10 +59,12 @@ func fits(e *format.SchemaElement) bool {
 		return integer
 	case *format.TimestampType:
 		return stored == format.Int64
-	case *format.UUIDType, *format.Float16Type:
-		return fixed
+	case *format.UUIDType:
+		return fixed && e.TypeLength.V == 16
+	case *format.Float16Type:
+		return fixed && e.TypeLength.V == 2
 	}
-	return fixed || !isInterval(e)
+	return fixed && e.TypeLength.V == 12 || !isInterval(e)
 }
 
 func isInterval(e *format.SchemaElement) bool {
@@ -62,17 +74,17 @@ func isInterval(e *format.SchemaElement) bool {
 func scalarOf(e *format.SchemaElement) *scalar {
 	switch t := logicalTypeOf(e).(type) {
 	case *format.StringType, *format.EnumType:
-		return &scalar{appendText, appendQuoted}
+		return texts
 	case *format.JsonType:
 		return &scalar{appendText, appendJSON}
 	case *format.DecimalType:
 		return literal(func(to []byte, v parquet.Value) []byte { return appendDecimal(to, v, int(t.Scale)) })
 	case *format.DateType:
-		return quoted(appendDate)
+		return dates(signed)
 	case *format.TimeType:
-		return quoted(func(to []byte, v parquet.Value) []byte { return appendTime(to, v, t) })
+		return clocks(t.Unit.Value.Duration(), t.IsAdjustedToUTC)
 	case *format.TimestampType:
-		return quoted(func(to []byte, v parquet.Value) []byte { return appendTimestamp(to, v, t) })
+		return timestamps(t.Unit.Value.Duration(), t.IsAdjustedToUTC)
 	case *format.UUIDType:
 		return quoted(func(to []byte, v parquet.Value) []byte { return append(to, uuid.UUID(v.ByteArray()).String()...) })
 	case *format.Float16Type:
@@ -87,11 +99,11 @@ func scalarOf(e *format.SchemaElement) *scalar {
 	}
 	switch e.Type.V {
 	case format.Boolean:
-		return literal(func(to []byte, v parquet.Value) []byte { return strconv.AppendBool(to, v.Boolean()) })
+		return booleans
 	case format.Int32, format.Int64:
-		return literal(func(to []byte, v parquet.Value) []byte { return strconv.AppendInt(to, signed(v), 10) })
+		return integers
 	case format.Int96:
-		return quoted(appendInt96)
+		return quoted(func(to []byte, v parquet.Value) []byte { return momentOfInt96(v).AppendFormat(to, timestampLayout) })
 	case format.Float:
 		return float(32, func(v parquet.Value) float64 { return float64(v.Float()) })
 	case format.Double:
@@ -113,6 +125,9 @@ func appendText(to []byte, v parquet.Value) ([]byte, error) {
 func appendQuoted(to []byte, v parquet.Value) ([]byte, error) {
 	if !utf8.Valid(v.ByteArray()) {
 		return to, errBadText
+	}
+	if len(v.ByteArray()) > api.MaxValueBytes { // Escapes could make it six times as long.
+		return to, fmt.Errorf("has a string that is over the limit of %d bytes for a value", api.MaxValueBytes)
 	}
 	return appendString(to, string(v.ByteArray())), nil
 }
@@ -206,62 +221,6 @@ func appendDecimal(to []byte, v parquet.Value, scale int) []byte {
 	default:
 		return append(append(append(to, digits[:whole]...), '.'), digits[whole:]...)
 	}
-}
-
-// endless returns DuckDB's word for the largest or the smallest value of a date or a timestamp, or nothing for any other.
-func endless(n, largest int64) string {
-	switch n {
-	case largest:
-		return "infinity"
-	case -largest:
-		return "-infinity"
-	}
-	return ""
-}
-
-const secondsPerDay = 24 * 60 * 60
-
-func appendDate(to []byte, v parquet.Value) []byte {
-	if word := endless(signed(v), math.MaxInt32); word != "" {
-		return append(to, word...)
-	}
-	return time.Unix(signed(v)*secondsPerDay, 0).UTC().AppendFormat(to, time.DateOnly)
-}
-
-func momentOf(n int64, unit format.TimeUnit) time.Time {
-	perSecond := int64(time.Second / unit.Value.Duration())
-	return time.Unix(n/perSecond, n%perSecond*int64(unit.Value.Duration())).UTC()
-}
-
-const localTimestamp, localTime = "2006-01-02T15:04:05.999999999", "15:04:05.999999999"
-
-func appendZone(to []byte, utc bool) []byte {
-	if utc {
-		return append(to, 'Z')
-	}
-	return to
-}
-
-func appendTimestamp(to []byte, v parquet.Value, t *format.TimestampType) []byte {
-	if word := endless(v.Int64(), math.MaxInt64); word != "" {
-		return append(to, word...)
-	}
-	return appendZone(momentOf(v.Int64(), t.Unit).AppendFormat(to, localTimestamp), t.IsAdjustedToUTC)
-}
-
-func appendTime(to []byte, v parquet.Value, t *format.TimeType) []byte {
-	moment := momentOf(signed(v), t.Unit)
-	if moment.Unix() == secondsPerDay {
-		return appendZone(append(to, "24:00:00"...), t.IsAdjustedToUTC)
-	}
-	return appendZone(moment.AppendFormat(to, localTime), t.IsAdjustedToUTC)
-}
-
-// appendInt96 reads Spark's and Impala's timestamps, which are the nanoseconds of a Julian day and name no zone.
-func appendInt96(to []byte, v parquet.Value) []byte {
-	const unixEpoch = 2440588
-	words := v.Int96()
-	return time.Unix((int64(words[2])-unixEpoch)*secondsPerDay, int64(words[1])<<32|int64(words[0])).UTC().AppendFormat(to, localTimestamp)
 }
 
 func appendInterval(to []byte, v parquet.Value) []byte {

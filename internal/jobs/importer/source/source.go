@@ -49,6 +49,8 @@ type Input struct {
 	// Seek, unless nil, lets read go through the file in any order, as Parquet needs, and from several goroutines.
 	// It fails if the file changes meanwhile.
 	Seek func(read func(file io.ReaderAt, size int64) error) error
+	// TextFolders is what [TextFolders] gives for all inputs of the import.
+	TextFolders []string
 
 	// converted says that the file is not in UTF-8.
 	converted bool
@@ -156,7 +158,7 @@ func (f *Format) ReadIn(ctx context.Context, room *Room, in Input, file io.Reade
 	if err != nil {
 		return in.readError(err)
 	}
-	if f.syntax == "parquet" || f.syntax == "" && (startsAsParquet(start) || namedParquet(in.Name)) {
+	if f.IsParquet(in.Name, start) {
 		return readParquet(in, f.mapping)
 	}
 	plain, err := decompress(in, buffered)

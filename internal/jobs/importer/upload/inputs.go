@@ -51,10 +51,28 @@ func Files(spec *api.ImportSpec, files []string, rows *uint64, trustPipe bool) (
 			return readFiles(ctx, files, found, spec, format, emit)
 		})
 	}
+	if spec.HasURL() && slices.ContainsFunc(files, func(name string) bool { return format.IsParquet(name, startOf(name, found[name])) }) {
+		spec.Format.SameParquet = true
+	}
 	if rows != nil && spec.HasURL() {
 		return nil, false, api.Errorf(api.Code_INVALID, "--rows cannot count the rows of a URL, which the nodes read; pass --hold, and check the count before you commit")
 	}
 	return read, repeatable, nil
+}
+
+// startOf returns the first bytes of a regular local file. A failure is left for its reader to report.
+func startOf(name string, info os.FileInfo) []byte {
+	if info == nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	start := make([]byte, 16)
+	n, _ := file.ReadAt(start, 0)
+	return start[:n]
 }
 
 // Command makes a program's standard output the input of spec, and returns what runs the program and reads that.
@@ -102,6 +120,7 @@ func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo
 	const filesAtOnce = 4
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce)
+	textFolders := source.TextFolders(spec.Inputs)
 	for i, in := range spec.Inputs {
 		if !in.Streamed {
 			continue
@@ -111,6 +130,7 @@ func readFiles(ctx context.Context, files []string, found map[string]os.FileInfo
 			defer file.Close()
 			return format.Read(source.Input{
 				Index: uint32(i), Name: in.Name, Emit: emit, MayBeCut: mayBeCut(found[files[i]], spec), Seek: input.Seeker(ctx, files[i], found[files[i]]),
+				TextFolders: textFolders,
 			}, file)
 		})
 	}

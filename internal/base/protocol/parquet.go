@@ -1,0 +1,5 @@
+package protocol
+
+// ExactParquet has nodes read Parquet with its partition folders and its writer's notes, and write times with nine digits.
+// An earlier node would make other rows of the same file, or take it for text.
+const ExactParquet Feature = V8

@@ -1,0 +1,220 @@
+package pages
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// shared is what the readers of a row group use in turn.
+type shared struct {
+	codecs
+	stored []byte
+	// loaded is for the readers that have windows.
+	loaded loaded
+	// spareValueBytes is what the readers' present values may still grow by. A value may be a copy, which no page accounts for.
+	spareValueBytes int
+}
+
+// loaded has a data page and a dictionary, decompressed.
+type loaded struct {
+	data  []byte
+	words dictionary
+	// dataOf and wordsOf say which those are.
+	dataOf, wordsOf *page
+}
+
+// Entry is a value with its levels.
+type Entry struct {
+	Repetition, Definition int
+	// Bytes is as in a plain page, but a boolean is one byte, and no length comes first. It is empty for a null.
+	Bytes []byte
+}
+
+// Reader gives the values of one column of a row group.
+type Reader struct {
+	column *Column
+	chunk  *chunk
+	stream *stream
+	shared *shared
+	held   *loaded
+	// needed is what the pages so far take.
+	needed, allowed need
+
+	// The next page is at nextAt, and so many values are in it and those after it.
+	nextAt, unread int64
+	words, page    *page
+	// So many values are left of the page.
+	left                     int
+	repetitions, definitions runs
+	// values is nil until the page's first that is not null. A page that has none may lack even their header.
+	values   decoder
+	valuesAt cursor
+
+	// window, if the reader has one, has entries from windowAt on. Each is two levels, a length and the bytes.
+	window   []byte
+	windowAt int
+	// overflow follows those entries, and did not fit.
+	overflow *Entry
+	// valueBytes is the size of the value that was decoded last.
+	valueBytes int
+}
+
+// Next reads an entry, which is valid until the next call. After the last it returns io.EOF.
+func (r *Reader) Next(e *Entry) error {
+	if r.window != nil {
+		return r.fromWindow(e)
+	}
+	return r.decode(e)
+}
+
+func (r *Reader) decode(e *Entry) (err error) {
+	for r.left == 0 {
+		if err := r.nextPage(); err != nil {
+			return err
+		}
+	}
+	if r.held.dataOf != r.page {
+		if err := r.loadData(); err != nil {
+			return err
+		}
+	}
+	r.left--
+	e.Repetition, e.Definition, e.Bytes = r.repetitions.next(r.held.data), r.definitions.next(r.held.data), nil
+	switch {
+	case r.repetitions.failed || r.definitions.failed || e.Repetition > r.column.Repeats || e.Definition > r.column.Defined:
+		return errors.New("a page's levels are cut short or too high")
+	case e.Definition < r.column.Defined:
+		return nil
+	}
+	e.Bytes, err = r.decodeValue()
+	return err
+}
+
+func (r *Reader) decodeValue() (value []byte, err error) {
+	if r.values == nil {
+		if r.values, err = newDecoder(r.column, r.page.encoding, r.held.data, r.valuesAt, r.countValues); err != nil {
+			return nil, err
+		}
+	}
+	indexed := r.page.encoding == oldDictionary || r.page.encoding == format.RLEDictionary
+	if indexed && (r.words == nil || r.held.wordsOf != r.words) {
+		if err := r.loadWords(); err != nil {
+			return nil, err
+		}
+	}
+	value, ok := r.values(r.held.data, &r.held.words)
+	if !ok {
+		return nil, errors.New("a page's values are cut short or out of range")
+	}
+	r.shared.spareValueBytes += r.valueBytes - len(value)
+	r.valueBytes = len(value)
+	if r.shared.spareValueBytes < 0 {
+		return nil, ErrLongValues
+	}
+	return value, nil
+}
+
+// ErrLongValues says that the present values of a row group's columns exceed [Limits.Values].
+var ErrLongValues = errors.New("the values are too long")
+
+// countValues returns how many of the page's are not null.
+func (r *Reader) countValues() (count int) {
+	_, definitions, _ := r.page.levels(r.column, r.held.data)
+	for range r.page.values {
+		if definitions.next(r.held.data) == r.column.Defined {
+			count++
+		}
+	}
+	return count
+}
+
+// nextPage goes by the count of values, since old writers left headers out of a column's size.
+func (r *Reader) nextPage() error {
+	if r.unread <= 0 {
+		return io.EOF
+	}
+	p, err := r.stream.readHeader(r.nextAt)
+	if err != nil {
+		return err
+	}
+	r.needed.add(r.column, p)
+	if r.needed.total > r.allowed.total || r.needed.stored > r.allowed.stored {
+		return ErrUnderstated
+	}
+	r.nextAt, r.unread = p.end(), r.unread-int64(p.values)
+	if p.Type == format.DictionaryPage {
+		r.words = p
+		return r.loadWords()
+	}
+	if p.values == 0 {
+		return nil
+	}
+	r.page, r.left, r.values = p, p.values, nil
+	if err := r.loadData(); err != nil {
+		return err
+	}
+	r.repetitions, r.definitions, r.valuesAt = p.levels(r.column, r.held.data)
+	return nil
+}
+
+func (r *Reader) loadData() (err error) {
+	r.held.dataOf = r.page
+	r.held.data, err = r.load(r.page, r.held.data)
+	return err
+}
+
+func (r *Reader) loadWords() (err error) {
+	if r.words == nil {
+		return errors.New("a column lacks its dictionary")
+	}
+	if encoding := r.words.Dictionary.Encoding; encoding != format.Plain && encoding != oldDictionary {
+		return fmt.Errorf("a dictionary has the encoding %v", encoding)
+	}
+	words := &r.held.words
+	r.held.wordsOf, words.column = r.words, r.column
+	if words.page, err = r.load(r.words, words.page); err != nil {
+		return err
+	}
+	return words.index(int(r.words.Dictionary.Values))
+}
+
+func (r *Reader) fromWindow(e *Entry) error {
+	if r.windowAt == len(r.window) && r.overflow == nil {
+		if err := r.fillWindow(); err != nil {
+			return err
+		}
+	}
+	if r.windowAt == len(r.window) {
+		*e, r.overflow = *r.overflow, nil
+		return nil
+	}
+	rest := r.window[r.windowAt:]
+	length, size := binary.Uvarint(rest[2:])
+	r.windowAt += 2 + size + int(length)
+	e.Repetition, e.Definition, e.Bytes = int(rest[0]), int(rest[1]), rest[2+size:][:length]
+	return nil
+}
+
+// fillWindow leaves at least one entry, or fails.
+func (r *Reader) fillWindow() error {
+	r.window, r.windowAt = r.window[:0], 0
+	var e Entry
+	for {
+		if err := r.decode(&e); errors.Is(err, io.EOF) && len(r.window) > 0 {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if 2+binary.MaxVarintLen32+len(e.Bytes) > cap(r.window)-len(r.window) {
+			r.overflow = &Entry{e.Repetition, e.Definition, bytes.Clone(e.Bytes)}
+			return nil
+		}
+		r.window = append(r.window, byte(e.Repetition), byte(e.Definition))
+		r.window = append(binary.AppendUvarint(r.window, uint64(len(e.Bytes))), e.Bytes...)
+	}
+}
