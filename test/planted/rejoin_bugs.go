@@ -6,6 +6,7 @@ const (
 	givesUp       = "TestOldPrimaryGivesUpItsLastWritesForGood"
 	keepsIndexes  = "TestRejoinKeepsTheIndexesThatWereWhole"
 	refusesRejoin = "TestRejoinRefusesWhatItCannotProve"
+	besideRestore = "TestRejoinGoesOnBesideARestoreThatTheFenceHoldsUp"
 	keepsShared   = "TestFencedPrimaryKeepsTheSharedTimeAndReadsNoFullBackup"
 )
 
@@ -29,6 +30,21 @@ var rejoinBugs = []bug{
 		"S14", "an old primary reads its successor's full backup",
 		[]edit{{"internal/jobs/backup/witness.go", "now = draft.Start\n", "_ = now\n"}},
 		"./test/sim", keepsShared,
+	},
+	{
+		"S14", "the only primary rejoins a backup that its standby has left",
+		[]edit{{"internal/jobs/restore/standby_shared.go", "if err := c.checkStillPrimary(ctx, store, newest); err != nil {", "if err := c.checkStillPrimary(ctx, store, newest); false {"}},
+		"./test/sim", "TestOnlyPrimaryDoesNotRejoinItsStandbysOldBackup",
+	},
+	{
+		"S15", "a rejoin waits for a restore that waits for writes",
+		[]edit{{"internal/jobs/restore/standby_rejoin.go", "== phaseAwaitsWrites", "== phaseAwaitsWrites && false"}},
+		"./test/sim", besideRestore,
+	},
+	{
+		"X6", "an old primary keeps the outcomes that its restore had yet to delete",
+		[]edit{{"internal/jobs/restore/ownids_stopped.go", "err != nil || replaced == 0", "err != nil || replaced >= 0"}},
+		"./test/sim", besideRestore,
 	},
 	{
 		"S15", "a rejoin gives up writes that came after the saving",

@@ -57,6 +57,11 @@ func LastWord(ctx context.Context, store blob.Store, known *chainpb.Word) (*chai
 	}
 }
 
+// FirstWord returns the word by which a URL's first standby has made itself known, or nil.
+func FirstWord(ctx context.Context, store blob.Store) (*chainpb.Word, error) {
+	return readWord(ctx, store, 1)
+}
+
 func readWord(ctx context.Context, store blob.Store, number uint64) (*chainpb.Word, error) {
 	file, err := get(ctx, store, WordName(number))
 	if file == nil {

@@ -110,13 +110,13 @@ func (r *run) dropLaterOutcomes(ctx context.Context, committed hlc.Timestamp) er
 			stale = append(stale, bytes.Clone(row.Key))
 		}
 		if err == nil && len(stale) == dropAtOnce {
-			stale, err = nil, r.drop(ctx, stale, committed)
+			stale, err = nil, r.dropOnceWritable(ctx, stale, committed)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return r.drop(ctx, stale, committed)
+	return r.dropOnceWritable(ctx, stale, committed)
 }
 
 // drop spares an outcome that has been stored anew meanwhile.
@@ -131,7 +131,8 @@ func (r *run) drop(ctx context.Context, anchors [][]byte, before hlc.Timestamp) 
 				return err
 			}
 		}
-		return nil
+		// After the reads, so that a later rejoin fails the commit. The restore may have been given up, and these outcomes count again.
+		return r.checkNotRejoined(ctx, r.handle)
 	})
 	return err
 }

@@ -77,7 +77,7 @@ func New(cfg Config) *Service {
 	cfg.Limits.Merges = cmp.Or(cfg.Limits.Merges, 4)
 	cfg.Limits.SaveEvery = cmp.Or(cfg.Limits.SaveEvery, time.Second)
 	cfg.Limits.DropTime = cmp.Or(cfg.Limits.DropTime, time.Hour)
-	cfg.Jobs.Register(kind, runner{cfg})
+	cfg.Jobs.Register(kind, untilRejoin{runner{cfg}})
 	cfg.Jobs.Register(api.KindStandby, standbyRunner{cfg})
 	s := &Service{cfg: cfg, slots: semaphore.NewWeighted(int64(cfg.Limits.Merges)), awaited: make(chan uint64, 1)}
 	cfg.Jobs.Press(s.awaited)

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -40,8 +41,9 @@ func (s *Service) PrepareRejoin(ctx context.Context, req *api.PrepareRejoinReque
 	if err != nil {
 		return nil, err
 	}
-	// One that has committed is waited for, since its steps would find its rows given up.
+	// One that has committed is waited for, since its steps would find its rows given up. What needs a write must end by the rejoin instead.
 	left, err := s.cfg.Jobs.CancelAll(ctx, api.KindImport, kind)
+	left = slices.DeleteFunc(left, func(j *api.Job) bool { return j.GetProgress().GetPhase() == phaseAwaitsWrites })
 	return &api.PrepareRejoinResponse{Rejoin: rejoin, Ready: len(left) == 0}, err
 }
 
@@ -110,6 +112,7 @@ func (s *standby) giveUp(ctx context.Context) error {
 		func() error { return s.Indexes.Resume(ctx, s.handle.ID(), given.Shared) },
 		func() error { return s.Protocol.GiveUp(ctx, given.Shared, given.Until) },
 		func() error { return s.tell(ctx, keys.BackedUp, &wire.ImportStep{Step: wire.ImportStep_REJOIN}) },
+		func() error { return s.endReplacedOutcomes(ctx, given.Shared) },
 		func() error { return s.LeaveBackups(ctx) },
 		func() error {
 			return s.EditPolicy(ctx, func(p *wire.Policy) error {

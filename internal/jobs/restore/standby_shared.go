@@ -2,12 +2,14 @@ package restore
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -34,7 +36,7 @@ func (c Config) findShared(ctx context.Context, url string, p *wire.Policy) (*wi
 	var place *wire.StandbyCheckpoint
 	switch newest, followed := links[len(links)-1], p.GetStandby().GetPlace(); {
 	case followed != nil && followed.Cluster == newest.Cluster && newest.GetOwnFrom() <= followed.Applied:
-		place, err = c.asItsStandby(ctx, url, p.Standby)
+		place, err = c.asItsStandby(ctx, url, p.Standby, newest)
 	case newest.Origin.GetCluster() == c.DB.Router().Cluster():
 		place, err = c.asItsOldPrimary(ctx, url, newest)
 	default:
@@ -51,7 +53,7 @@ func (c Config) findShared(ctx context.Context, url string, p *wire.Policy) (*wi
 }
 
 // asItsStandby goes on from where the cluster was promoted.
-func (c Config) asItsStandby(ctx context.Context, url string, followed *wire.StandbyPolicy) (*wire.StandbyCheckpoint, error) {
+func (c Config) asItsStandby(ctx context.Context, url string, followed *wire.StandbyPolicy, newest chain.Link) (*wire.StandbyCheckpoint, error) {
 	store, err := c.Blobs(ctx, url)
 	if err != nil {
 		return nil, err
@@ -64,10 +66,45 @@ func (c Config) asItsStandby(ctx context.Context, url string, followed *wire.Sta
 		return nil, api.Errorf(api.Code_ALREADY_EXISTS, "this cluster has taken over from that backup's, which is fenced, so that one is to rejoin this one's backup. "+
 			"To give this cluster up instead, stop its clients, and run 'waybill standby unfence' on the other first")
 	}
+	if err := c.checkStillPrimary(ctx, store, newest); err != nil {
+		return nil, err
+	}
 	place := followed.Place.CloneVT()
 	place.Promoting, place.OwnFrom, place.Obeyed, place.Fence, place.WentBackAt = false, 0, nil, nil, 0
 	place.SharesUrl = place.SharesUrl && backup.SamePlace(followed.Url, url)
 	return place, c.prove(ctx, place.Applied, nil)
+}
+
+// checkStillPrimary fails if the cluster of a backup's newest link has left it. To follow that would leave no cluster that takes writes.
+func (c Config) checkStillPrimary(ctx context.Context, store blob.Store, newest chain.Link) error {
+	released, err := archive.ReleasedAt(ctx, store)
+	switch {
+	case err != nil:
+		return err
+	case released >= newest.End:
+		return api.Errorf(api.Code_ALREADY_EXISTS, "that backup's cluster has released it, as it does when it rejoins as a standby, so this one may be the only primary. "+
+			"If the other is a primary, run 'waybill backup create' there, and order this again")
+	case c.isFollowedBy(ctx, newest.Cluster):
+		return api.Errorf(api.Code_ALREADY_EXISTS, "that backup's cluster has become a standby of this one, so the backup is of a history that it has given up. "+
+			"To make that cluster the primary, run 'waybill standby promote --switch' there, and rejoin its new backup")
+	}
+	return nil
+}
+
+// isFollowedBy reports whether a cluster has spoken as a standby at one of this one's backups. Its release leaves no note if its storage is down.
+func (c Config) isFollowedBy(ctx context.Context, cluster string) bool {
+	ctx, cancel := context.WithTimeout(retry.Optional(ctx), silence)
+	defer cancel()
+	held, _ := backup.Protections(ctx, c.DB)
+	return slices.ContainsFunc(slices.Collect(maps.Values(held)), func(p *wire.Protection) bool {
+		store, err := c.Blobs(ctx, p.Url)
+		if err != nil {
+			return false
+		}
+		first, _ := archive.FirstWord(ctx, store)
+		last, _ := archive.LastWord(ctx, store, first)
+		return first.GetStandby() == cluster || last.GetStandby() == cluster
+	})
 }
 
 // asItsOldPrimary goes on from the state that the link's cluster took over.

@@ -57,7 +57,7 @@ func (s *Service) mirrorUnit(ctx context.Context, src pack.Source, req *wire.Res
 		versions = archive.VersionsAfter(ctx, src, req.Plan, req.Mirror.Since)
 	}
 	for _, introduced := range chainpb.Set(req.Mirror.Introduced.GetSpans()) {
-		own := s.ownRows(ctx, introduced, req.Mirror.Since)
+		own := s.cfg.ownRows(ctx, introduced, req.Mirror.Since)
 		if err := store(corrections(own, liveRows(ctx, src, chain.Clip(req.Mirror.Introduced, introduced)), req.Mirror.Since+1)); err != nil {
 			return nil, err
 		}
@@ -67,10 +67,10 @@ func (s *Service) mirrorUnit(ctx context.Context, src pack.Source, req *wire.Res
 }
 
 // ownRows yields what the standby had stored at a time. It surveys, since a scan is refused the past of keys that came late.
-func (s *Service) ownRows(ctx context.Context, rest span.Span, at uint64) iter.Seq2[*wire.Row, error] {
+func (c Config) ownRows(ctx context.Context, rest span.Span, at uint64) iter.Seq2[*wire.Row, error] {
 	return func(yield func(*wire.Row, error) bool) {
 		for len(rest.Start) > 0 {
-			page, err := s.cfg.DB.Router().Do(ctx, &wire.Request{Key: rest.Start, End: rest.End, Scan: &wire.Scan{Timestamp: at, Survey: true}})
+			page, err := c.DB.Router().Do(ctx, &wire.Request{Key: rest.Start, End: rest.End, Scan: &wire.Scan{Timestamp: at, Survey: true}})
 			if err != nil {
 				yield(nil, err)
 				return
