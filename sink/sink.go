@@ -8,8 +8,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
@@ -28,7 +26,7 @@ import (
 type Options struct {
 	// Part is its share of the keys.
 	Part waybill.Part
-	// A sink that has no position yet starts at the present, or after Since or Cursor, which are as in [waybill.FeedOptions].
+	// A sink that has no position yet starts at the moment when it was first run, or after Since or Cursor, which are as in [waybill.FeedOptions].
 	Since              waybill.Timestamp
 	Cursor             waybill.Cursor
 	Unproven, Relative bool
@@ -37,6 +35,9 @@ type Options struct {
 
 	// Name is what its position is kept under. The default depends on the span, the part and the topic or the webhook's host and path.
 	Name string
+	// Confirm overrules one refusal to start, whose message gives the code: of a position that was stored under another URL or
+	// name, or of a topic that may have lost the position.
+	Confirm string
 	// StateFile keeps a webhook's position. The default is waybill/NAME.json in $XDG_STATE_HOME or ~/.local/state.
 	StateFile string
 	// Secret signs a webhook's messages. It is "whsec_" and then the key in base64.
@@ -48,6 +49,8 @@ type Options struct {
 
 	// Started, if set, is told where the position is kept, and whether there was one.
 	Started func(place string, resumed bool)
+	// Adopted, if set, is told next if that position names no owner, as those of earlier releases do. The sink takes it for its own.
+	Adopted func(name string)
 	// Watch, if set, is called at the interval WatchEvery, which is 10 s by default.
 	Watch      func(Status)
 	WatchEvery time.Duration
@@ -58,8 +61,15 @@ type Status = relay.Status
 
 // Run sends a span's versions to kafka://HOST:PORT,.../TOPIC exactly once, or to an http:// or https:// URL at least once. It outlasts
 // any outage, and ends with its context's error. It fails with [waybill.ErrNotCovered] if the history after its position is too old or lost,
-// and with [waybill.ErrRefused] if another copy of it has taken over.
+// with [waybill.ErrDamaged] if the position may have been lost, and with [waybill.ErrRefused] if that is another sink's, another
+// copy has taken over, or the receiver refuses for good.
 func Run(ctx context.Context, db *waybill.DB, span waybill.Span, to string, o Options) error {
+	return RunConnecting(ctx, func(context.Context) (*waybill.DB, error) { return db, nil }, span, to, o)
+}
+
+// RunConnecting is [Run] for a cluster that may be down at the start. It calls connect until that returns a DB, which
+// it does not close, or fails with an error that waiting does not mend.
+func RunConnecting(ctx context.Context, connect func(context.Context) (*waybill.DB, error), span waybill.Span, to string, o Options) error {
 	start := feed.Options{Span: keys.UserSpan(span.From, span.To), Since: uint64(o.Since), Cursor: string(o.Cursor), Unproven: o.Unproven, Part: rows.Part(o.Part)}
 	if err := start.Validate(); err != nil {
 		return err
@@ -67,44 +77,60 @@ func Run(ctx context.Context, db *waybill.DB, span waybill.Span, to string, o Op
 	if o.InitialScan && o.Cursor != "" {
 		return api.Errorf(api.Code_INVALID, "an initial scan is of the present, or as of since, and cannot go with a cursor")
 	}
-	receiver, place, err := o.receiver(span, to)
+	receiver, owner, err := o.receiver(span, to)
 	if err != nil {
 		return err
 	}
 	r := &relay.Relay{
-		DB: db, Span: span, To: receiver, InitialScan: o.InitialScan,
+		Connect: connect, Span: span, To: receiver, Owner: owner, Confirm: o.Confirm, InitialScan: o.InitialScan,
 		Feed: waybill.FeedOptions{Since: o.Since, Cursor: o.Cursor, Unproven: o.Unproven, Relative: o.Relative, Part: o.Part},
 	}
-	if o.Started != nil {
-		r.Started = func(resumed bool) { o.Started(place, resumed) }
+	forget := func() {}
+	if _, remote := receiver.(*kafka.Receiver); remote && relay.StartsByTheClock(r.Feed) {
+		r.FirstRun, forget = rememberFirstRun(owner, to)
+	}
+	r.Started = func(at *relay.Position) {
+		forget()
+		if o.Started != nil {
+			o.Started(receiver.Place(), at != nil)
+		}
+		if o.Adopted != nil && at != nil && at.Owner == (relay.Owner{}) {
+			o.Adopted(owner.Name)
+		}
 	}
 	return r.Run(ctx, o.Watch, cmp.Or(max(o.WatchEvery, 0), 10*time.Second))
 }
 
 var nameSyntax = regexp.MustCompile(`^(\w[\w.-]{0,99})?$`)
 
-func (o Options) receiver(span waybill.Span, to string) (_ relay.Receiver, place string, err error) {
+func (o Options) receiver(span waybill.Span, to string) (_ relay.Receiver, owner relay.Owner, err error) {
 	if !nameSyntax.MatchString(o.Name) {
-		return nil, "", api.Errorf(api.Code_INVALID, "a sink's name has up to 100 letters, digits, dots, hyphens and underscores")
+		return nil, owner, api.Errorf(api.Code_INVALID, "a sink's name has up to 100 letters, digits, dots, hyphens and underscores")
 	}
 	switch scheme, _, _ := strings.Cut(to, "://"); scheme {
 	case "kafka":
 		if o.StateFile != "" {
-			return nil, "", api.Errorf(api.Code_INVALID, "a sink to Kafka keeps its position there, and has no state file")
+			return nil, owner, api.Errorf(api.Code_INVALID, "a sink to Kafka keeps its position there, and has no state file")
 		}
-		receiver, err := kafka.New(to, kafka.Config{Name: o.name(span, kafka.Topic(to)), User: o.User, Password: o.Password, TLS: o.TLS})
-		return receiver, receiver.Place(), err
+		topic := kafka.Topic(to)
+		owner = relay.NewOwner(o.name(span, topic), topic, span, o.Part)
+		receiver, err := kafka.New(to, kafka.Config{Name: owner.Name, User: o.User, Password: o.Password, Confirm: o.Confirm, TLS: o.TLS})
+		return receiver, owner, err
 	case "http", "https":
-		name := o.name(span, webhook.Place(to))
-		if place = o.StateFile; place == "" {
-			if place, err = defaultStateFile(name); err != nil {
-				return nil, "", err
+		path, query := webhook.Address(to)
+		owner = relay.NewOwner(o.name(span, path), path+"?"+query, span, o.Part)
+		cfg := webhook.Config{Name: owner.Name, Secret: o.Secret, StateFile: o.StateFile, TLS: o.TLS}
+		// A name that has changed by mistake must not make a gap, so a new sink also says where it starts.
+		cfg.MayBeNew = o.Name != "" && (o.InitialScan || o.Since != 0 || o.Cursor != "")
+		if cfg.StateFile == "" {
+			if cfg.StateFile, err = inStateDir(owner.Name + ".json"); err != nil {
+				return nil, owner, err
 			}
 		}
-		receiver, err := webhook.New(to, webhook.Config{Name: name, Secret: o.Secret, StateFile: place, TLS: o.TLS})
-		return receiver, place, err
+		receiver, err := webhook.New(to, cfg)
+		return receiver, owner, err
 	}
-	return nil, "", api.Errorf(api.Code_INVALID, "a sink's receiver is kafka://HOST:PORT/TOPIC, or an http:// or https:// URL")
+	return nil, owner, api.Errorf(api.Code_INVALID, "a sink's receiver is kafka://HOST:PORT/TOPIC, or an http:// or https:// URL")
 }
 
 // name leaves out the cluster, so that a sink which meets another one finds its cursor refused, and does not start afresh.
@@ -112,16 +138,4 @@ func (o Options) receiver(span waybill.Span, to string) (_ relay.Receiver, place
 func (o Options) name(span waybill.Span, receiver string) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %s", span.From, span.To, max(o.Part.Index, 1), max(o.Part.Of, 1), receiver))
 	return cmp.Or(o.Name, fmt.Sprintf("waybill-%x", sum[:8]))
-}
-
-func defaultStateFile(name string) (string, error) {
-	dir := os.Getenv("XDG_STATE_HOME")
-	if dir == "" {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return "", api.Errorf(api.Code_INVALID, "name a file for the sink's position, as with --state: %v", err)
-		}
-		dir = filepath.Join(home, ".local", "state")
-	}
-	return filepath.Join(dir, "waybill", name+".json"), nil
 }

@@ -19,3 +19,20 @@ The first position is stored before any version is sent. Otherwise a webhook cou
 the other part had sent. Messages now name their sink.
 
 **Not tried:** a real broker, since none is packaged for the test machines; more than one message at a time to a webhook, whose rate is thus one body for each round trip.
+
+## Starts, owners and lost positions
+
+Bugs [4007](../bugs/4007-sink-starts-late.md), [4008](../bugs/4008-sink-takes-anothers-position.md) and [4009](../bugs/4009-sink-forgets-its-position.md) each made a sink pass over versions in silence.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| When does a new sink start? | Ask the cluster once, at the top of the run; count back by how long ago the first run was | Count back. The cluster may be what is away, and a duration needs no agreement between clocks |
+| Is a webhook with another query the same sink? | Always, as before; never; ask | Ask. "Always" shares a position between two queues, and "never" makes a gap whenever a token changes |
+| How does an operator overrule a refusal? | A plain flag; `--since` or `--initial-scan`; a code from the refusal | A code. The others stay in the command that restarts the sink, and would overrule the next case too |
+| What shows that Kafka has lost a position? | The cursors' topic is absent; the producer's epoch is above zero; the main topic has records and no sink has a claim | The last. The topic may have been made again by hand or by another part, and an epoch also rises at a start that was killed. The finding is recorded, since the first part to start again would hide it from the others |
+| Does a running sink store its position again? | | No. It cannot know whether its last commit took effect, or whether another copy has gone on since. It stops, and prints its cursor |
+| Claim a name first, or read first? | | Read first, or a part with the wrong name would end the right one. If the old copy fences the new one in between, the next try claims first |
+
+**A wrong guess:** that a cluster covers the time before it was founded. A sink that was deployed together with its cluster stopped with `not_covered`. It now starts at the oldest covered time
+if it has waited for less than `history` and the span was empty then. A certificate that may not read the settings goes by the default of 25 hours. With a shorter `history` and a longer wait than that,
+such a sink would miss rows that were both written and deleted meanwhile, in a span that had no others.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -29,14 +30,22 @@ type world struct {
 }
 
 func start(t *testing.T) *world {
-	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	t.Setenv("WAYBILL_WEBHOOK_SECRET", secret)
 	w := &world{Cluster: servertest.Start(t, 3), t: t}
-	var err error
-	w.db, err = waybill.Open(t.Context(), w.Endpoints())
-	require.NoError(t, err)
-	t.Cleanup(func() { w.db.Close() })
+	w.prepareSinks()
+	w.connect()
 	return w
+}
+
+func (w *world) prepareSinks() {
+	w.t.Setenv("XDG_STATE_HOME", w.t.TempDir())
+	w.t.Setenv("WAYBILL_WEBHOOK_SECRET", secret)
+}
+
+func (w *world) connect() {
+	var err error
+	w.db, err = waybill.Open(w.t.Context(), w.Endpoints())
+	require.NoError(w.t, err)
+	w.t.Cleanup(func() { w.db.Close() })
 }
 
 type lockedBuffer struct {
@@ -94,6 +103,16 @@ func (r *running) fails(code int, text string) {
 	r.says(text)
 	<-r.ended
 	require.Equal(r.t, code, r.code, r.printed.String())
+}
+
+var confirmation = regexp.MustCompile(`--confirm \w+( --cursor [\w-]+)?`)
+
+// wayOn waits for a sink to fail, and returns the flags that its message offers.
+func (r *running) wayOn(text string) []string {
+	r.t.Helper()
+	r.fails(1, text)
+	require.Regexp(r.t, confirmation, r.printed.String())
+	return strings.Fields(confirmation.FindString(r.printed.String()))
 }
 
 // stop ends a sink that must still be running.

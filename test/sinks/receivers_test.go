@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -25,6 +26,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tallowmere/waybill"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/network/socket"
 )
 
@@ -47,6 +49,8 @@ type wires struct {
 	conns []net.Conn
 	// The server reads nothing before frozen, and its answers are lost before mute. Both are Unix nanoseconds.
 	frozen, mute atomic.Int64
+	// rate, unless zero, is how many bytes the server reads of a connection in a second. taken counts all that it has read.
+	rate, taken atomic.Int64
 }
 
 type wiredListener struct {
@@ -76,7 +80,11 @@ func (l wiredListener) Accept() (net.Conn, error) {
 }
 
 func (w wire) Read(p []byte) (int, error) {
-	n, err := w.Conn.Read(p)
+	n, err := w.Conn.Read(p[:min(len(p), 16<<10)])
+	w.taken.Add(int64(n))
+	if rate := w.rate.Load(); rate > 0 {
+		time.Sleep(time.Duration(int64(n) * int64(time.Second) / rate))
+	}
 	time.Sleep(time.Until(time.Unix(0, w.frozen.Load())))
 	return n, err
 }
@@ -86,6 +94,12 @@ func (w wire) Write(p []byte) (int, error) {
 		w.Close()
 	}
 	return w.Conn.Write(p)
+}
+
+// away has the server answer nothing until back is called.
+func (w *wires) away() (back func()) {
+	w.mute.Store(math.MaxInt64)
+	return func() { w.mute.Store(0) }
 }
 
 func (w *wires) upset(random *rand.Rand) {
@@ -176,6 +190,8 @@ type webhook struct {
 	wires   wires
 	// answer, unless zero, is the status of so many more refusals. largest is the size of the largest body that is taken.
 	answer, refusals, largest atomic.Int64
+	// pause is the seconds for which a refusal asks to be left alone, and perByte how long a body takes to process.
+	pause, perByte atomic.Int64
 
 	mu       sync.Mutex
 	received byKey
@@ -199,9 +215,11 @@ func startWebhook(t *testing.T) *webhook {
 		case r.Method != http.MethodPost: // A redirect has been followed.
 		case h.refusals.Add(-1) >= 0:
 			w.Header().Set("Location", "/login")
+			w.Header().Set("Retry-After", fmt.Sprint(h.pause.Load()))
 			w.WriteHeader(int(h.answer.Load()))
 		case int64(len(body)) > h.largest.Load():
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		case !pace.Sleep(r.Context(), time.Duration(int64(len(body))*h.perByte.Load())): // The sink has given up.
 		case assert.NoError(t, verifier.Verify(body, r.Header)):
 			assert.NoError(t, h.take(body))
 		}

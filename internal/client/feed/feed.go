@@ -432,10 +432,10 @@ func (f *reader) persist(ctx context.Context, try func(context.Context) error) e
 	ctx, cancel := f.bounded(ctx)
 	defer cancel()
 	return backoff.Do(ctx, func(err error) bool {
-		switch e := api.AsError(err); e.Code {
-		case api.Code_UNAVAILABLE, api.Code_OVERLOADED:
+		switch e := api.AsError(err); {
+		case e.Code.Passes():
 			return !f.router.Closed()
-		case api.Code_NOT_COVERED:
+		case e.Code == api.Code_NOT_COVERED:
 			return f.present && len(e.Windows) > 0 && e.Windows[0].Start <= f.at.Since
 		}
 		return false

@@ -229,7 +229,7 @@ func (r *run) do(ctx context.Context, near wire.StoreID, task Task) error {
 			}
 			continue
 		}
-		if ctx.Err() != nil || !api.HasCode(err, api.Code_UNAVAILABLE) && !api.HasCode(err, api.Code_OVERLOADED) {
+		if err == nil || ctx.Err() != nil || !api.AsError(err).Code.Passes() {
 			return err
 		}
 		if now := r.succeeded.Load(); failures == 1 || now > succeeded {

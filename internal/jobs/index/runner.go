@@ -26,9 +26,8 @@ const (
 var persistence = retry.Policy{First: 20 * time.Millisecond, Max: time.Second}
 
 func passing(err error) bool {
-	return slices.Contains([]api.Code{
-		api.Code_UNAVAILABLE, api.Code_OUTCOME_UNKNOWN, api.Code_TOO_OLD, api.Code_OVERLOADED, api.Code_CONFLICT, api.Code_NOT_COVERED, api.Code_SPAN_BUSY,
-	}, api.AsError(err).Code)
+	code := api.AsError(err).Code
+	return code.Passes() || slices.Contains([]api.Code{api.Code_OUTCOME_UNKNOWN, api.Code_TOO_OLD, api.Code_CONFLICT, api.Code_NOT_COVERED, api.Code_SPAN_BUSY}, code)
 }
 
 // runner is the job.Runner of indexes. Each of its steps is safe to repeat, and to do late.

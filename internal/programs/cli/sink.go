@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"os"
 	"strings"
 	"time"
@@ -37,10 +38,11 @@ files that those names with _FILE added give.`,
 	keys.addStart(cmd)
 	flags.StringVar(&keys.to, "to-key", "", "only keys before `K`")
 	flags.StringVar(&to, "to", "", "the receiver's `URL`")
-	since, feed := addTimeFlag(cmd, "since", "start after this time, by default the present"), addFeedFlags(cmd)
+	since, feed := addTimeFlag(cmd, "since", "start after this time, by default that of the first run"), addFeedFlags(cmd)
 	flags.BoolVar(&o.InitialScan, "initial-scan", false, "begin with the rows as they are at the start")
 	flags.StringVar(&o.Name, "name", "", "keep the position under `NAME` (default: a hash of the span, the part and the receiver)")
 	flags.StringVar(&o.StateFile, "state", "", "keep a webhook's position in `FILE` (default ~/.local/state/waybill/NAME.json)")
+	flags.StringVar(&o.Confirm, "confirm", "", "overrule the refusal to start that gave this `CODE`")
 	flags.StringVar(&authority, "receiver-ca", "", "trust the receiver's certificate if the authority in the PEM `FILE` signed it")
 	flags.StringVar(&cert, "receiver-cert", "", "show the receiver the certificate in the PEM `FILE`")
 	flags.StringVar(&key, "receiver-key", "", "the PEM `FILE` with that certificate's key")
@@ -55,7 +57,7 @@ files that those names with _FILE added give.`,
 		o.TLS, err = receiverTLS(authority, cert, key)
 		return cmp.Or(err, keys.check(), readSecret("WAYBILL_WEBHOOK_SECRET", &o.Secret), readSecret("WAYBILL_KAFKA_USER", &o.User), readSecret("WAYBILL_KAFKA_PASSWORD", &o.Password))
 	}
-	cmd.RunE = a.job(func(ctx context.Context, db *waybill.DB, _ []string) error {
+	cmd.RunE = a.local(func(ctx context.Context, _ []string) error {
 		o.Since, o.Relative, o.Cursor, o.Unproven, o.Part = since.at, since.relative(), feed.Cursor, feed.Unproven, feed.Part
 		o.Watch = a.printSinkStatus
 		o.Started = func(place string, resumed bool) {
@@ -65,7 +67,23 @@ files that those names with _FILE added give.`,
 				a.logf("%s %s", either(resumed, "going on from the position at", "this is a new sink, whose position will be at"), place)
 			}
 		}
-		if err := sink.Run(ctx, db, keys.span(), to, o); ctx.Err() == nil {
+		o.Adopted = func(name string) {
+			if a.json {
+				_ = apijson.Write(a.stderr, apijson.Object{}.With("adopted_by", name))
+			} else {
+				a.logf("that position is from an earlier release, and names no sink; it now belongs to %s", name)
+			}
+		}
+		var db *waybill.DB
+		connect := func(ctx context.Context) (_ *waybill.DB, err error) {
+			db, err = a.open(ctx)
+			return db, err
+		}
+		err := sink.RunConnecting(ctx, connect, keys.span(), to, o)
+		if db != nil {
+			db.Close()
+		}
+		if ctx.Err() == nil {
 			return err
 		}
 		return nil // An interrupt, or --timeout, is how a sink ends.
@@ -81,7 +99,8 @@ func (a *app) printSinkStatus(s sink.Status) {
 	object := apijson.Object{}.With("versions", s.Versions).With("resolved", s.Resolved).With("lag_s", lag.Seconds()).With("scanning", s.Scanning)
 	more := either(s.Scanning, ", scanning", "")
 	if s.Problem != nil {
-		object, more = object.With("problem", s.Problem.Error()), more+"; trying again after: "+s.Problem.Error()
+		object = object.With("problem", s.Problem.Error())
+		more += either(errors.Is(s.Problem, waybill.ErrReadOnly), "; ", "; trying again after: ") + s.Problem.Error()
 	}
 	_ = a.print(object, "%d versions sent, %s behind%s", s.Versions, lag, more)
 }

@@ -9,91 +9,70 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/waybill"
-	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/retry"
 )
 
-const (
-	// piecesAhead bounds what is read and not yet delivered. A piece has about pieceBytes, and may overrun by a page of the feed.
-	piecesAhead, pieceBytes = 32, 128 << 10
-	// idleEvery spaces out the deliveries that have no versions. They keep the position within the cluster's history.
-	idleEvery = 5 * time.Second
-)
+// piecesAhead bounds what is read and not yet delivered. A piece has about pieceBytes, and may overrun by a page of the feed.
+const piecesAhead, pieceBytes = 32, 128 << 10
 
 // Backoff is the pauses after failures.
 var Backoff = retry.Policy{First: 50 * time.Millisecond, Max: 5 * time.Second}
 
-// Position is how far a receiver has come. Receivers store it as JSON.
-type Position struct {
-	Cursor waybill.Cursor `json:"cursor"`
-	// Resolved is the time up to which the receiver has every version, or zero if that is not known yet.
-	Resolved waybill.Timestamp `json:"resolved,omitzero"`
-	// Scan is set while the rows as of the cursor's time have yet to come.
-	Scan *Scan `json:"scan,omitempty"`
-}
-
-// Scan is what is left of an initial scan.
-type Scan struct {
-	AsOf waybill.Timestamp `json:"as_of"`
-	From []byte            `json:"from_base64"`
-}
-
-// Batch is some versions, perhaps none, and the position after them.
-type Batch struct {
-	Versions []waybill.Row
-	Position
-	bytes int
-}
-
 // Receiver is where versions go. A failure with the code UNAVAILABLE is followed by Open, and any other ends the relay.
 type Receiver interface {
-	// Open returns the last position that was delivered, or nil. No earlier delivery may take effect afterwards.
-	Open(context.Context) (*Position, error)
+	// Open returns the last position that was delivered, or nil if it has no sign that there ever was one. No earlier delivery may
+	// take effect afterwards. If accept refuses the position, Open fails with that error, and the sink that has it can go on.
+	Open(ctx context.Context, accept func(*Position) error) (*Position, error)
 	// Deliver stores the position, but not before the versions. It may tell of failures that it outlasts.
 	Deliver(ctx context.Context, b *Batch, failed func(error)) error
-	// BatchBytes is about how much one delivery should have.
+	// BatchBytes is about the most that one delivery should have.
 	BatchBytes() int
+	// Place says where the position is kept.
+	Place() string
 	Close()
 }
 
-// Status says how far a relay has come.
-type Status struct {
-	// Versions counts those that this run has delivered.
-	Versions uint64
-	// Resolved is the time up to which the receiver has every version, or zero while that is not known. Lag is how long ago that
-	// was by this machine's clock or, without such a time, how long the sink has run.
-	Resolved waybill.Timestamp
-	Lag      time.Duration
-	// Scanning says that the initial scan is under way.
-	Scanning bool
-	// Problem is the last failure since the last delivery. The sink keeps trying.
-	Problem error
-}
-
-// Relay is one run. Its Feed and InitialScan say where to start if the receiver has no position.
+// Relay is one run. Its Feed, InitialScan and FirstRun say where to start if the receiver has no position.
 type Relay struct {
-	DB          *waybill.DB
+	// Connect is repeated until it succeeds, or fails for good.
+	Connect     func(context.Context) (*waybill.DB, error)
 	Span        waybill.Span
 	Feed        waybill.FeedOptions
 	InitialScan bool
-	To          Receiver
-	// Started, unless nil, is told once whether the receiver had a position.
-	Started func(resumed bool)
+	// FirstRun, unless zero, is when an earlier run began that never reached the receiver.
+	FirstRun time.Time
+	To       Receiver
+	Owner    Owner
+	// Confirm is the code from a refusal that the user has overruled.
+	Confirm string
+	// Started is told once, when the receiver has all that a later run needs, of the position that the sink goes on from. That is nil for a new sink.
+	Started func(*Position)
 
-	mu     sync.Mutex
-	status Status
+	began      time.Time
+	batchBytes int
 	// failures counts those since the last delivery.
 	failures int
+
+	// mu guards what the reports read. db is set once.
+	mu     sync.Mutex
+	status Status
+	db     *waybill.DB
 }
 
 // Run goes on until ctx ends, or something fails that time will not mend. It calls watch, unless that is nil, at an interval.
 func (r *Relay) Run(ctx context.Context, watch func(Status), every time.Duration) error {
+	r.began, r.batchBytes = time.Now(), min(firstBatchBytes, r.To.BatchBytes())
+	if r.FirstRun.IsZero() || r.FirstRun.After(r.began) {
+		r.FirstRun = r.began
+	}
 	defer r.To.Close()
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -107,8 +86,7 @@ func (r *Relay) Run(ctx context.Context, watch func(Status), every time.Duration
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		// A scan conflicts after a stop of all nodes. Its cursor then tells whether that lost anything.
-		if !errors.Is(err, waybill.ErrUnavailable) && !errors.Is(err, waybill.ErrOverloaded) && !errors.Is(err, waybill.ErrConflict) {
+		if !passes(err) {
 			return err
 		}
 		r.failed(err)
@@ -119,73 +97,71 @@ func (r *Relay) Run(ctx context.Context, watch func(Status), every time.Duration
 	}
 }
 
-func (r *Relay) report(ctx context.Context, watch func(Status), every time.Duration) {
-	for began := time.Now(); pace.Sleep(ctx, every); {
-		r.mu.Lock()
-		status := r.status
-		r.mu.Unlock()
-		if status.Lag = time.Since(began); status.Resolved != 0 {
-			status.Lag = max(time.Since(status.Resolved.Time()), 0)
-		}
-		watch(status)
-	}
-}
-
-func (r *Relay) failed(err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.status.Problem = err
-}
-
-func (r *Relay) reached(at Position, versions int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.status = Status{Versions: r.status.Versions + uint64(versions), Resolved: at.Resolved, Scanning: at.Scan != nil}
+// passes reports whether another session may get further. A scan conflicts after a stop of all nodes, and its cursor then tells
+// whether that lost anything. A span is busy until its restore has ended.
+func passes(err error) bool {
+	code := api.AsError(err).Code
+	return code.Passes() || code == api.Code_CONFLICT || code == api.Code_SPAN_BUSY
 }
 
 // session relays from the receiver's position until something fails.
 func (r *Relay) session(ctx context.Context) error {
-	at, err := r.To.Open(ctx)
+	at, err := r.open(ctx)
 	if err != nil {
 		return err
 	}
-	if r.Started != nil {
-		r.Started(at != nil)
-		r.Started = nil
+	if err := r.connect(ctx); err != nil {
+		return err
 	}
 	if at == nil {
 		if at, err = r.start(ctx); err != nil {
 			return err
 		}
 	}
-	r.mu.Lock()
-	r.status.Resolved, r.status.Scanning = at.Resolved, at.Scan != nil
-	r.mu.Unlock()
+	r.resumeAt(*at)
 	pieces := make(chan *Batch, piecesAhead)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.read(ctx, *at, pieces) })
 	group.Go(func() error { return r.deliver(ctx, pieces) })
-	return group.Wait()
+	err = group.Wait()
+	// A feed's own advice, to name another time, would leave versions at the receiver that the cluster has lost.
+	if errors.Is(err, waybill.ErrNotCovered) {
+		return fmt.Errorf("%w. A sink goes on only from its own position: empty the receiver, and start one with another --name and --initial-scan", err)
+	}
+	return err
 }
 
-func (r *Relay) deliver(ctx context.Context, pieces <-chan *Batch) error {
-	for delivered := (time.Time{}); ; {
-		var batch *Batch
-		select {
-		case batch = <-pieces:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		for len(pieces) > 0 && batch.bytes < r.To.BatchBytes() {
-			more := <-pieces
-			batch.Versions, batch.Position, batch.bytes = append(batch.Versions, more.Versions...), more.Position, batch.bytes+more.bytes
-		}
-		if len(batch.Versions) > 0 || time.Since(delivered) >= idleEvery {
-			if err := r.To.Deliver(ctx, batch, r.failed); err != nil {
-				return err
-			}
-			delivered, r.failures = time.Now(), 0
-		}
-		r.reached(batch.Position, len(batch.Versions))
+// open returns the receiver's position, or nil if the sink has yet to get its first cursor.
+func (r *Relay) open(ctx context.Context) (*Position, error) {
+	at, err := r.To.Open(ctx, r.accept)
+	if err != nil {
+		return nil, err
 	}
+	if at == nil || at.Cursor == "" {
+		if err := r.noteFirstRun(ctx, at); err != nil {
+			return nil, err
+		}
+		at = nil
+	} else {
+		r.resumeAt(*at) // The lag counts from there, also while the cluster is away.
+	}
+	if r.Started != nil {
+		r.Started(at)
+		r.Started = nil
+	}
+	return at, nil
+}
+
+func (r *Relay) connect(ctx context.Context) error {
+	if r.db != nil {
+		return nil
+	}
+	db, err := r.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.db = db
+	return nil
 }

@@ -12,34 +12,9 @@ import (
 // versionBytes is what a version costs beyond its key and value.
 const versionBytes = 64
 
-// start settles where a new receiver begins. It is stored before any version is sent, or a second start would choose another time.
-func (r *Relay) start(ctx context.Context) (*Position, error) {
-	at := &Position{Cursor: r.Feed.Cursor, Resolved: r.Feed.Since}
-	var err error
-	switch {
-	case at.Cursor != "":
-		return at, nil // It is the same each time, and is stored once a feed has accepted it.
-	case at.Resolved != 0:
-		o := r.Feed
-		o.Until = o.Since
-		at.Cursor, err = r.lastCursor(ctx, o)
-	default:
-		if at.Resolved, err = r.DB.Now(ctx); err == nil {
-			_, at.Cursor, err = r.DB.AsOf(at.Resolved).WithCursor(ctx, r.Span)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	if r.InitialScan {
-		at.Scan, at.Resolved = &Scan{AsOf: at.Resolved, From: r.Span.From}, 0
-	}
-	return at, r.To.Deliver(ctx, &Batch{Position: *at}, r.failed)
-}
-
 // lastCursor reads a feed that has no versions, and so only proves its start.
 func (r *Relay) lastCursor(ctx context.Context, o waybill.FeedOptions) (last waybill.Cursor, _ error) {
-	for e, err := range r.DB.Feed(ctx, r.Span, o) {
+	for e, err := range r.db.Feed(ctx, r.Span, o) {
 		if err != nil {
 			return "", err
 		}
@@ -56,7 +31,7 @@ type cutter struct {
 }
 
 func (c *cutter) add(v waybill.Row) {
-	c.piece.Versions, c.piece.bytes = append(c.piece.Versions, v), c.piece.bytes+len(v.Key)+len(v.Value)+versionBytes
+	c.piece.Versions, c.piece.Bytes = append(c.piece.Versions, v), c.piece.Bytes+len(v.Key)+len(v.Value)+versionBytes
 }
 
 // cut hands the piece over, and reports whether more are wanted.
@@ -82,7 +57,7 @@ func (r *Relay) read(ctx context.Context, at Position, pieces chan<- *Batch) err
 			return ctx.Err()
 		}
 	}
-	for e, err := range r.DB.Feed(feed.WithCursorAfterEachPage(ctx), r.Span, waybill.FeedOptions{Cursor: at.Cursor, Part: r.Feed.Part, Follow: true}) {
+	for e, err := range r.db.Feed(feed.WithCursorAfterEachPage(ctx), r.Span, waybill.FeedOptions{Cursor: at.Cursor, Part: r.Feed.Part, Follow: true}) {
 		if err != nil {
 			return err
 		}
@@ -92,7 +67,7 @@ func (r *Relay) read(ctx context.Context, at Position, pieces chan<- *Batch) err
 			}
 			continue
 		}
-		if at.Cursor != "" && c.piece.bytes >= pieceBytes && !c.cut(at) {
+		if at.Cursor != "" && c.piece.Bytes >= pieceBytes && !c.cut(at) {
 			break
 		}
 		c.add(e.Row)
@@ -105,7 +80,7 @@ func (r *Relay) read(ctx context.Context, at Position, pieces chan<- *Batch) err
 func (r *Relay) scan(ctx context.Context, at Position, c *cutter) error {
 	// The snapshot is tied to the cluster's present run before the cursor is checked, so no disk can be put back unnoticed between the two.
 	rest := waybill.Span{From: at.Scan.From, To: r.Span.To}
-	snapshot, _, err := r.DB.AsOf(at.Scan.AsOf).Unproven().WithCursor(ctx, rest)
+	snapshot, _, err := r.db.AsOf(at.Scan.AsOf).Unproven().WithCursor(ctx, rest)
 	if err == nil {
 		_, err = r.lastCursor(ctx, waybill.FeedOptions{Cursor: at.Cursor, Part: r.Feed.Part, Until: at.Scan.AsOf})
 	}
@@ -121,7 +96,7 @@ func (r *Relay) scan(ctx context.Context, at Position, c *cutter) error {
 		if !rows.Part(r.Feed.Part).Has(tagged) {
 			continue
 		}
-		if c.piece.bytes >= pieceBytes && !c.cut(Position{Cursor: at.Cursor, Scan: &Scan{AsOf: at.Scan.AsOf, From: row.Key}}) {
+		if c.piece.Bytes >= pieceBytes && !c.cut(Position{Cursor: at.Cursor, Scan: &Scan{AsOf: at.Scan.AsOf, From: row.Key}}) {
 			return ctx.Err()
 		}
 		c.add(row)

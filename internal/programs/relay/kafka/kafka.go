@@ -5,12 +5,12 @@
 package kafka
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// commitWithin bounds a transaction. The brokers give it up later, so a dead sink holds up its topic's consumers for transactionTimeout.
-	commitWithin, transactionTimeout = 30 * time.Second, 40 * time.Second
+	// The brokers give a transaction up this much later than the sink does. Until then a dead sink holds up its topic's consumers.
+	transactionGrace = 10 * time.Second
+	// longestCommit is the most time that a batch can get. It is within what brokers allow by default.
+	longestCommit = 8 * time.Minute
 	// batchBytes spreads a commit's round trips over many versions.
 	batchBytes = 8 << 20
 )
@@ -34,6 +36,8 @@ type Config struct {
 	// Name is the same for every copy of one sink, and for no other sink that uses these brokers.
 	Name           string
 	User, Password string
+	// Confirm is the code with which the sink may start though its position may have been lost.
+	Confirm string
 	// TLS may be nil, for the system's authorities.
 	TLS *tls.Config
 }
@@ -42,9 +46,16 @@ type Config struct {
 type Receiver struct {
 	name, topic, cursors string
 	options              []kgo.Opt
-	// copy tells this run from all other copies of the sink, and claimed says that the cursors' topic has it.
-	copy    string
-	claimed bool
+	confirm              string
+	// copy tells this run from all other copies of the sink. accepted says that the position has been found to be this sink's, and
+	// claimed that the cursors' topic has been given copy.
+	copy              string
+	accepted, claimed bool
+	// stored is the last position that is known to have been committed, or nil.
+	stored *relay.Position
+	// commitWithin bounds a transaction. It is longer than usual since one of slowBytes, which could not be divided, took too long.
+	commitWithin time.Duration
+	slowBytes    int
 	// producer is nil unless Open has been called.
 	producer *kgo.Client
 }
@@ -60,7 +71,9 @@ func Topic(url string) string {
 // New checks a kafka:// URL. It sends nothing yet.
 func New(url string, cfg Config) (*Receiver, error) {
 	topic, options, err := parseURL(url, cfg)
-	return &Receiver{name: cfg.Name, topic: topic, cursors: topic + cursorSuffix, options: options, copy: rand.Text()}, err
+	return &Receiver{
+		name: cfg.Name, topic: topic, cursors: topic + cursorSuffix, options: options, confirm: cfg.Confirm, copy: rand.Text(), commitWithin: relay.TakeWithin,
+	}, err
 }
 
 // BatchBytes implements [relay.Receiver].
@@ -83,20 +96,29 @@ func (r *Receiver) client(more ...kgo.Opt) (*kgo.Client, error) {
 }
 
 // Open implements [relay.Receiver]. It starts a new producer, since one that has failed may not know what became of its transaction.
-func (r *Receiver) Open(ctx context.Context) (*relay.Position, error) {
+func (r *Receiver) Open(ctx context.Context, accept func(*relay.Position) error) (*relay.Position, error) {
 	r.Close()
-	largest, err := r.prepareTopics(ctx)
+	facts, err := r.prepareTopics(ctx)
 	if err != nil {
 		return nil, r.classify(err)
 	}
 	r.producer, err = r.client(
-		kgo.TransactionalID(r.name), kgo.TransactionTimeout(transactionTimeout), kgo.ProducerBatchMaxBytes(largest), kgo.ProducerLinger(0),
+		kgo.TransactionalID(r.name), kgo.TransactionTimeout(r.commitWithin+transactionGrace), kgo.ProducerBatchMaxBytes(facts.batchBytes), kgo.ProducerLinger(0),
 		kgo.MaxBufferedRecords(batchBytes), kgo.RecordPartitioner(partitioner{r.cursors}),
+		// Otherwise the library gives up on a request that a slow broker is still reading, and sends all of it again.
+		kgo.RequestTimeoutOverhead(r.commitWithin),
 	)
 	if err != nil {
 		return nil, err
 	}
-	at, err := r.takeOver(ctx)
+	at, err := r.takeOver(ctx, facts.used, accept)
+	if errors.Is(err, kerr.InvalidTransactionTimeout) {
+		asked := r.commitWithin
+		if r.commitWithin = relay.TakeWithin; asked > relay.TakeWithin { // It may have been an outage that made a batch slow.
+			return nil, api.Errorf(api.Code_UNAVAILABLE, "Kafka allows no transaction of %v, for a batch that took too long", asked+transactionGrace)
+		}
+		err = fmt.Errorf("%w; the sink needs a transaction.max.timeout.ms of %d", err, (asked + transactionGrace).Milliseconds())
+	}
 	return at, r.classify(err)
 }
 
@@ -120,7 +142,18 @@ func (r *Receiver) Deliver(ctx context.Context, b *relay.Batch, _ func(error)) e
 	for i := range b.Versions {
 		records = append(records, r.record(&b.Versions[i]))
 	}
-	return r.classify(r.commit(ctx, append(records, r.note(positionKey, position))))
+	began := time.Now()
+	err = r.commit(ctx, append(records, r.note(positionKey, position))...)
+	switch {
+	case errors.Is(err, errTooSlow) && !b.Divisible:
+		r.commitWithin, r.slowBytes = min(2*r.commitWithin, longestCommit), b.Bytes
+	case err == nil && b.Bytes >= r.slowBytes && time.Since(began) < relay.Slow:
+		r.commitWithin, r.slowBytes = relay.TakeWithin, 0
+	}
+	if err == nil {
+		r.stored = new(b.Position)
+	}
+	return r.classify(err)
 }
 
 // record leaves the record's own time to the producer, since a topic's retention would go by that of an old commit.
@@ -140,42 +173,37 @@ func (r *Receiver) record(v *waybill.Row) *kgo.Record {
 	return record
 }
 
+var errTooSlow = errors.New("a commit timed out")
+
 // commit writes records in one transaction. After an error the producer is of no use.
-func (r *Receiver) commit(ctx context.Context, records []*kgo.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, commitWithin)
+func (r *Receiver) commit(ctx context.Context, records ...*kgo.Record) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, r.commitWithin, errTooSlow)
 	defer cancel()
-	producer := r.producer
 	// The library keeps trying a record that it has sent, whatever its context says.
-	defer context.AfterFunc(ctx, producer.Close)()
+	defer context.AfterFunc(ctx, r.producer.Close)()
+	err := transact(ctx, r.producer, records)
+	if err != nil && errors.Is(context.Cause(ctx), errTooSlow) {
+		return fmt.Errorf("%w: %d records were not taken within %v", errTooSlow, len(records), r.commitWithin)
+	}
+	return err
+}
+
+func transact(ctx context.Context, producer *kgo.Client, records []*kgo.Record) error {
 	if err := producer.BeginTransaction(); err != nil {
 		return err
 	}
 	var failure error
 	for _, result := range producer.ProduceSync(ctx, records...) {
-		if errors.Is(result.Err, kerr.MessageTooLarge) {
-			return api.Errorf(api.Code_INVALID, "Kafka finds key %q, or a batch with it, too large: raise max.message.bytes of the topic %s to 1100000", result.Record.Key, result.Record.Topic)
+		key, topic := result.Record.Key, result.Record.Topic
+		switch {
+		case errors.Is(result.Err, kerr.MessageTooLarge):
+			return api.Errorf(api.Code_INVALID, "Kafka finds key %q, or a batch with it, too large: raise max.message.bytes of the topic %s to 1100000", key, topic)
+		case result.Err != nil && (failure == nil || isFinal(result.Err) && !isFinal(failure)): // One refusal fails other records in its wake.
+			failure = fmt.Errorf("writing key %q, or a batch with it, to the topic %s: %w", key, topic, result.Err)
 		}
-		failure = cmp.Or(failure, result.Err)
 	}
 	if failure != nil {
 		return failure
 	}
 	return producer.EndTransaction(ctx, kgo.TryCommit)
-}
-
-// classify makes every failure a passing one, except those that only an operator can mend. A producer that was fenced goes on too: the brokers
-// also do that to one whose transaction has timed out, and only the cursors' topic tells whether another copy has taken over.
-func (r *Receiver) classify(err error) error {
-	if err == nil || errors.As(err, new(*api.Error)) {
-		return err
-	}
-	for _, denial := range []error{kerr.SaslAuthenticationFailed, kerr.UnsupportedSaslMechanism, kerr.TopicAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed, kerr.ClusterAuthorizationFailed} {
-		if errors.Is(err, denial) {
-			return api.Errorf(api.Code_PERMISSION_DENIED, "Kafka: %v; the sink writes %s, reads and writes %s, and has the transactional ID %s", err, r.topic, r.cursors, r.name)
-		}
-	}
-	if !r.claimed && errors.As(err, new(*tls.CertificateVerificationError)) {
-		return api.Errorf(api.Code_PERMISSION_DENIED, "Kafka: %v", err)
-	}
-	return api.Errorf(api.Code_UNAVAILABLE, "Kafka: %v", err)
 }

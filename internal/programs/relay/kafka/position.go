@@ -3,125 +3,109 @@ package kafka
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
-	"errors"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/programs/relay"
 )
 
-// cursorSuffix makes the name of the compacted topic that has the positions of all sinks into one topic.
-const cursorSuffix = "-cursors"
-
-// Each sink has three keys there, which are its name and one of these.
+// Each sink has three keys in the cursors' topic, which are its name and one of these.
 const (
 	positionKey = "/position"
-	// ownerKey has the copy that started last.
+	// ownerKey has the copy that started last. A sink writes it before any version.
 	ownerKey = "/owner"
 	// markKey has a record that the reader itself has just committed, and so shows when it has read all.
 	markKey = "/mark"
 )
 
-const (
-	// The producer's batches are as large as the topic allows, within these bounds. The first is what any broker takes by default.
-	usualBatchBytes, largestBatchBytes = 1_000_012, 4 << 20
-	// readWithin allows for another sink's open transaction, behind which nothing can be read.
-	readWithin = 3 * transactionTimeout
-)
+// lostKey belongs to no sink. It says that the topic may have lost positions, and has the code with which a sink that has
+// none may start all the same. It outlasts the first such start, since the topic's other sinks may have lost theirs too.
+const lostKey = "/lost"
 
-// prepareTopics makes the cursors' topic unless it exists, and returns the size of the largest batch of records.
-func (r *Receiver) prepareTopics(ctx context.Context) (largest int32, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, commitWithin)
-	defer cancel()
-	client, err := r.client()
-	if err != nil {
-		return 0, err
-	}
-	defer client.Close()
-	admin := kadm.NewClient(client)
-	limit, err := setting(ctx, admin, r.topic, "max.message.bytes")
-	if errors.Is(err, kerr.UnknownTopicOrPartition) {
-		return 0, api.Errorf(api.Code_INVALID, "Kafka has no topic %s: create it, with the partitions that it is to keep", r.topic)
-	} else if err != nil {
-		return 0, err
-	}
-	policy, err := setting(ctx, admin, r.cursors, "cleanup.policy")
-	if errors.Is(err, kerr.UnknownTopicOrPartition) {
-		// Small segments are compacted soon, and so keep a start quick.
-		policy = "compact"
-		_, err = admin.CreateTopic(ctx, 1, -1, map[string]*string{"cleanup.policy": &policy, "segment.bytes": new("16777216")}, r.cursors)
-	}
-	if err != nil {
-		return 0, err
-	}
-	if policy != "compact" {
-		return 0, api.Errorf(api.Code_REFUSED, "the topic %s has cleanup.policy=%s, and needs compact, or Kafka would delete the sink's position", r.cursors, policy)
-	}
-	bytes, err := strconv.ParseInt(limit, 10, 64)
-	if err != nil {
-		bytes = usualBatchBytes
-	}
-	return int32(min(bytes, largestBatchBytes)), nil
-}
+// readWithin allows for another sink's open transaction, behind which nothing can be read.
+const readWithin = 3 * (relay.TakeWithin + transactionGrace)
 
-func setting(ctx context.Context, admin *kadm.Client, topic, name string) (string, error) {
-	described, err := admin.DescribeTopicConfigs(ctx, topic)
-	if err != nil {
-		return "", err
-	}
-	for _, d := range described {
-		for _, c := range d.Configs {
-			if c.Key == name {
-				return c.MaybeValue(), nil
-			}
-		}
-		err = d.Err
-	}
-	return "", err
+// notes is what the cursors' topic has for one sink.
+type notes struct {
+	position, owner, lost []byte
+	// claims says that some sink has an owner there.
+	claims bool
 }
 
 func (r *Receiver) note(key string, value []byte) *kgo.Record {
 	return &kgo.Record{Topic: r.cursors, Key: []byte(r.name + key), Value: value}
 }
 
-// takeOver fences every earlier producer of this sink, and then reads the position. It fails if a later copy has claimed the sink.
-// That copy has then been fenced once, finds its own claim, and goes on.
-func (r *Receiver) takeOver(ctx context.Context) (*relay.Position, error) {
+// takeOver fences every earlier producer of this name, reads the position, and claims it if it is this sink's. It fails if a later
+// copy has claimed the sink. Whoever is fenced without a new claim finds its own, and goes on.
+func (r *Receiver) takeOver(ctx context.Context, used bool, accept func(*relay.Position) error) (*relay.Position, error) {
 	mark := rand.Text()
 	var records []*kgo.Record
-	if !r.claimed {
+	// The earlier copy has fenced this one between its read and its claim, and might do so every time.
+	if r.accepted && !r.claimed {
 		records = append(records, r.note(ownerKey, []byte(r.copy)))
 	}
-	if err := r.commit(ctx, append(records, r.note(markKey, []byte(mark)))); err != nil {
+	if err := r.commit(ctx, append(records, r.note(markKey, []byte(mark)))...); err != nil {
 		return nil, err
 	}
-	r.claimed = true
-	last, err := r.readUpTo(ctx, mark)
+	r.claimed = r.accepted
+	found, err := r.readUpTo(ctx, mark)
 	if err != nil {
 		return nil, err
 	}
-	if string(last[ownerKey]) != r.copy {
+	if r.claimed && found.owner != nil && string(found.owner) != r.copy {
 		return nil, api.Errorf(api.Code_REFUSED, "another copy of the sink %s has taken over", r.name)
 	}
-	if last[positionKey] == nil {
-		return nil, nil
+	at, err := r.positionIn(ctx, found, used)
+	if err != nil {
+		return nil, err
 	}
-	var at relay.Position
-	if err := json.Unmarshal(last[positionKey], &at); err != nil || at.Cursor == "" {
-		return nil, api.Errorf(api.Code_DAMAGED, "the record %s%s in the topic %s is no position", r.name, positionKey, r.cursors)
+	if err := accept(at); err != nil {
+		return nil, err
 	}
-	return &at, nil
+	r.accepted, r.stored = true, at
+	if string(found.owner) != r.copy {
+		// This fails if any other producer has had a turn since the mark, so the position is still the last.
+		if err := r.commit(ctx, r.note(ownerKey, []byte(r.copy))); err != nil {
+			return nil, err
+		}
+		r.claimed = true
+	}
+	return at, nil
 }
 
-// readUpTo returns the last value of each of the sink's keys before a mark.
-func (r *Receiver) readUpTo(ctx context.Context, mark string) (map[string][]byte, error) {
+// positionIn returns nil for a new sink. It fails if the sink has no position, but may have had one.
+func (r *Receiver) positionIn(ctx context.Context, found notes, used bool) (*relay.Position, error) {
+	forgotten := used && !found.claims || r.claimed && found.owner == nil || r.stored != nil && found.position == nil
+	if forgotten && (found.lost == nil || r.stored != nil && string(found.lost) == r.confirm) {
+		found.lost = []byte(relay.Digest(rand.Text()))
+		if err := r.commit(ctx, &kgo.Record{Topic: r.cursors, Key: []byte(lostKey), Value: found.lost}); err != nil {
+			return nil, err
+		}
+	}
+	if found.position != nil {
+		if at := relay.ParsePosition(found.position); at != nil {
+			return at, nil
+		}
+		return nil, api.Errorf(api.Code_DAMAGED, "the record %s is no position", r.Place())
+	}
+	switch {
+	case found.lost == nil || string(found.lost) == r.confirm:
+		return nil, nil
+	case r.stored != nil && r.stored.Cursor != "" && r.stored.Scan == nil:
+		return nil, api.Errorf(api.Code_DAMAGED, "the topic %s has lost the position of the sink %s. To go on with no gap, though perhaps with "+
+			"its last batch twice, run it with --confirm %s --cursor %s", r.cursors, r.name, found.lost, r.stored.Cursor)
+	}
+	return nil, api.Errorf(api.Code_DAMAGED, "the topic %s has no position of the sink %s, and may have lost it: %s was in use before it was made. "+
+		"To start there as a new sink, add --confirm %s. If this sink has run before, that leaves a gap unless --since names a time up to which it had sent all",
+		r.cursors, r.name, r.topic, found.lost)
+}
+
+// readUpTo returns the last values before a mark.
+func (r *Receiver) readUpTo(ctx context.Context, mark string) (last notes, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	consumer, err := r.client(
@@ -129,25 +113,32 @@ func (r *Receiver) readUpTo(ctx context.Context, mark string) (map[string][]byte
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.FetchMaxWait(100*time.Millisecond),
 	)
 	if err != nil {
-		return nil, err
+		return last, err
 	}
 	defer consumer.Close()
-	last := map[string][]byte{}
 	for {
 		fetches := consumer.PollFetches(ctx)
 		if err := fetches.Err(); err != nil {
-			return nil, err
+			return last, err
 		}
 		for record := range fetches.RecordsAll() {
-			key, own := strings.CutPrefix(string(record.Key), r.name)
-			if own && key == markKey && string(record.Value) == mark {
-				return last, nil
-			} else if own {
-				last[key] = record.Value
+			key := string(record.Key)
+			last.claims = last.claims || strings.HasSuffix(key, ownerKey)
+			switch key {
+			case r.name + positionKey:
+				last.position = record.Value
+			case r.name + ownerKey:
+				last.owner = record.Value
+			case lostKey:
+				last.lost = record.Value
+			case r.name + markKey:
+				if string(record.Value) == mark {
+					return last, nil
+				}
 			}
 		}
 	}
 }
 
-// Place says where the position is kept.
+// Place implements [relay.Receiver].
 func (r *Receiver) Place() string { return r.name + positionKey + " in the topic " + r.cursors }

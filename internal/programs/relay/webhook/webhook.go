@@ -3,13 +3,13 @@ package webhook
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/network/socket"
 	"github.com/tallowmere/waybill/internal/programs/relay"
@@ -28,8 +29,11 @@ import (
 
 const (
 	// batchBytes keeps most bodies under the megabyte that web servers take by default.
-	batchBytes   = 384 << 10
-	answerWithin = 30 * time.Second
+	batchBytes = 384 << 10
+	// longestPause bounds what a Retry-After can ask for.
+	longestPause = 5 * time.Minute
+	// A message is divided after so many tries in a row that got no answer in time. One version is given up after so many 413s.
+	slowTries, largeTries = 2, 3
 	// saveEvery spaces out the saves of a position while versions keep coming. So much is sent again after a crash.
 	saveEvery = 200 * time.Millisecond
 )
@@ -41,6 +45,8 @@ type Config struct {
 	// Secret is "whsec_" and then the key in base64.
 	Secret    string
 	StateFile string
+	// MayBeNew says that the sink is a new one if StateFile has the position of another name.
+	MayBeNew bool
 	// TLS may be nil, for the system's authorities.
 	TLS *tls.Config
 }
@@ -52,16 +58,18 @@ type Receiver struct {
 	client *http.Client
 	state  stateFile
 	name   string
-	// unsaved, unless nil, is a later position than the one that was saved.
-	unsaved *relay.Position
-	saved   time.Time
+	// last, unless nil, is the last position that was delivered. It may be later than the one that was saved.
+	last  *relay.Position
+	saved time.Time
+	// mostVersions bounds a message, for a receiver that is slow.
+	mostVersions int
 }
 
-// Place returns what identifies a valid URL's receiver. Its query may hold a token that changes.
-func Place(raw string) string {
-	place, _, _ := strings.Cut(raw, "?")
-	_, place, _ = strings.Cut(place, "://")
-	return place
+// Address returns a valid URL's host and path, and its query. That may name the receiver, or hold a token that changes.
+func Address(raw string) (path, query string) {
+	path, query, _ = strings.Cut(raw, "?")
+	_, path, _ = strings.Cut(path, "://")
+	return path, query
 }
 
 // New checks an http:// or https:// URL. No error of the receiver repeats it, since it may hold a token.
@@ -83,26 +91,34 @@ func New(raw string, cfg Config) (*Receiver, error) {
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return socket.Dial(ctx, address) },
 	}
 	// A redirect would turn the post into a get, whose success would pass for a delivery.
-	client := &http.Client{Transport: transport, Timeout: answerWithin, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return &Receiver{url: raw, name: cfg.Name, signer: signer, client: client, state: stateFile{path: cfg.StateFile}}, nil
+	client := &http.Client{Transport: transport, Timeout: relay.TakeWithin, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	state := stateFile{path: pathFor(cfg.StateFile, cfg.Name, cfg.MayBeNew)}
+	return &Receiver{url: raw, name: cfg.Name, signer: signer, client: client, state: state, mostVersions: math.MaxInt}, nil
 }
+
+// Place implements [relay.Receiver].
+func (r *Receiver) Place() string { return r.state.path }
 
 // BatchBytes implements [relay.Receiver].
 func (*Receiver) BatchBytes() int { return batchBytes }
 
 // Open implements [relay.Receiver].
-func (r *Receiver) Open(context.Context) (*relay.Position, error) {
+func (r *Receiver) Open(_ context.Context, accept func(*relay.Position) error) (*relay.Position, error) {
 	if err := r.catchUp(); err != nil {
 		return nil, err
 	}
-	return r.state.load()
+	at, err := r.state.load()
+	if err != nil {
+		return nil, err
+	}
+	return at, accept(at)
 }
 
 func (r *Receiver) catchUp() error {
-	if r.unsaved == nil {
+	if r.last == nil {
 		return nil
 	}
-	return r.state.save(*r.unsaved)
+	return r.state.save(*r.last)
 }
 
 // Close implements [relay.Receiver].
@@ -114,46 +130,79 @@ func (r *Receiver) Close() {
 
 // Deliver implements [relay.Receiver]. It returns once the receiver has accepted all versions, or has said that it is gone.
 func (r *Receiver) Deliver(ctx context.Context, b *relay.Batch, failed func(error)) error {
-	if len(b.Versions) > 0 {
-		if err := r.send(ctx, b.Versions, b.Resolved, failed); err != nil {
-			return err
-		}
-		if time.Since(r.saved) < saveEvery {
-			r.unsaved = new(b.Position)
-			return nil
-		}
+	if err := r.sendAll(ctx, b.Versions, b.Resolved, failed); err != nil {
+		return err
 	}
-	r.saved, r.unsaved = time.Now(), nil
+	r.last = new(b.Position)
+	if len(b.Versions) > 0 && time.Since(r.saved) < saveEvery {
+		return nil
+	}
+	r.saved = time.Now()
 	return r.state.save(b.Position)
 }
 
-// send repeats one message under one ID. If that is too large, it sends its halves.
+// sendAll sends versions in as many messages as the receiver's pace calls for. Only the last has the resolved time.
+func (r *Receiver) sendAll(ctx context.Context, versions []waybill.Row, resolved waybill.Timestamp, failed func(error)) error {
+	for len(versions) > r.mostVersions {
+		head, rest := versions[:r.mostVersions], versions[r.mostVersions:]
+		if err := r.send(ctx, head, 0, failed); err != nil {
+			return err
+		}
+		versions = rest
+	}
+	if len(versions) == 0 {
+		return nil
+	}
+	return r.send(ctx, versions, resolved, failed)
+}
+
+// send repeats one message under one ID. If that is too large, or takes the receiver too long, it sends smaller ones.
 func (r *Receiver) send(ctx context.Context, versions []waybill.Row, resolved waybill.Timestamp, failed func(error)) error {
 	body, err := r.encode(versions, resolved)
 	if err != nil {
 		return err
 	}
 	id := fmt.Sprintf("msg_%.16x", sha256.Sum256(body))
+	var slow, large int
 	for failures := 1; ; failures++ {
-		status, err := r.post(ctx, id, body)
+		began := time.Now()
+		got, err := r.post(ctx, id, body)
+		took := time.Since(began)
+		slow, large = inARow(slow, err != nil && took >= relay.TakeWithin), inARow(large, got.status == http.StatusRequestEntityTooLarge)
 		switch half := len(versions) / 2; {
-		case status >= http.StatusOK && status < http.StatusMultipleChoices:
+		case got.status >= http.StatusOK && got.status < http.StatusMultipleChoices:
+			if took < relay.Quick && len(versions) == r.mostVersions {
+				r.mostVersions *= 2
+			}
 			return nil
-		case status == http.StatusGone:
+		case got.status == http.StatusGone:
 			return api.Errorf(api.Code_REFUSED, "the webhook answered 410 Gone, and so wants no more")
-		case status == http.StatusRequestEntityTooLarge && half > 0:
-			if err := r.send(ctx, versions[:half], 0, failed); err != nil {
+		case large > 0 && half > 0:
+			if err := r.sendAll(ctx, versions[:half], 0, failed); err != nil {
 				return err
 			}
-			return r.send(ctx, versions[half:], resolved, failed)
+			return r.sendAll(ctx, versions[half:], resolved, failed)
+		case large == largeTries:
+			return api.Errorf(api.Code_REFUSED, "the webhook answers 413 to a version of key %q alone: let it take a body of %d bytes", versions[0].Key, len(body))
+		case slow == slowTries && half > 0:
+			r.mostVersions = max(len(versions)/4, 1)
+			return r.sendAll(ctx, versions, resolved, failed)
 		case err == nil:
-			err = fmt.Errorf("it answered %d %s", status, http.StatusText(status))
+			err = fmt.Errorf("it answered %d %s", got.status, http.StatusText(got.status))
 		}
 		failed(api.Errorf(api.Code_UNAVAILABLE, "the webhook: %v", err))
-		if !relay.Backoff.Wait(ctx, failures) {
-			return api.AsError(cmp.Or(ctx.Err(), context.DeadlineExceeded))
+		if !pace.Sleep(ctx, max(relay.Backoff.Delay(failures), min(got.pause, longestPause))) {
+			return api.AsError(ctx.Err())
 		}
 	}
+}
+
+// inARow counts one more of something that has happened again, or starts anew.
+func inARow(count int, again bool) int {
+	if again {
+		return count + 1
+	}
+	return 0
 }
 
 func (r *Receiver) encode(versions []waybill.Row, resolved waybill.Timestamp) ([]byte, error) {
@@ -174,15 +223,29 @@ func (r *Receiver) encode(versions []waybill.Row, resolved waybill.Timestamp) ([
 	return append(body.Bytes(), '}'), nil
 }
 
-func (r *Receiver) post(ctx context.Context, id string, body []byte) (status int, _ error) {
+// answer is a receiver's status, and the pause that it asks for before the next try.
+type answer struct {
+	status int
+	pause  time.Duration
+}
+
+func pauseIn(retryAfter string) time.Duration {
+	if until, err := http.ParseTime(retryAfter); err == nil {
+		return time.Until(until)
+	}
+	seconds, _ := strconv.ParseInt(retryAfter, 10, 32) // Anything else asks for none.
+	return time.Duration(seconds) * time.Second
+}
+
+func (r *Receiver) post(ctx context.Context, id string, body []byte) (answer, error) {
 	now := time.Now()
 	signature, err := r.signer.Sign(id, now, body)
 	if err != nil {
-		return 0, err
+		return answer{}, err
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
 	if err != nil {
-		return 0, withoutURL(err)
+		return answer{}, withoutURL(err)
 	}
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set(webhooks.HeaderWebhookID, id)
@@ -190,11 +253,11 @@ func (r *Receiver) post(ctx context.Context, id string, body []byte) (status int
 	req.Header.Set(webhooks.HeaderWebhookSignature, signature)
 	resp, err := r.client.Do(req)
 	if err != nil {
-		return 0, withoutURL(err)
+		return answer{}, withoutURL(err)
 	}
 	defer resp.Body.Close()
 	_, _ = io.CopyN(io.Discard, resp.Body, 64<<10) // That only lets the connection be used again.
-	return resp.StatusCode, nil
+	return answer{resp.StatusCode, pauseIn(resp.Header.Get("Retry-After"))}, nil
 }
 
 func withoutURL(err error) error {
