@@ -47,6 +47,26 @@ type Restored struct {
 	Setup *ClusterSetup
 	// Deleted counts the rows of a replaced span that the backup does not have. It is zero after a dry run.
 	Deleted uint64
+	// Indexes says what became of each of the backup's, after a restore of all keys into an empty cluster.
+	Indexes []RestoredIndex
+}
+
+// RestoredIndex is one of a backup's indexes.
+type RestoredIndex struct {
+	Index
+	// Err is nil if the index is whole, and else says why the cluster does not have it. The rows are restored all the same.
+	Err error
+}
+
+func restoredIndexes(messages []*api.RestoredIndex) (indexes []RestoredIndex) {
+	for _, m := range messages {
+		x := RestoredIndex{Index: Index{Name: m.Name, Prefix: m.Prefix, Fields: m.Fields}}
+		if m.Error != nil {
+			x.Err = m.Error
+		}
+		indexes = append(indexes, x)
+	}
+	return indexes
 }
 
 // ClusterSetup is what operators had told a cluster when it made a link. A restore applies none of it: see
@@ -103,5 +123,8 @@ func (db *DB) WaitRestore(ctx context.Context, id JobID, watch func(Job)) (Resto
 	if err := db.jobResult(ctx, id, watch, &r); err != nil {
 		return Restored{Job: id}, err
 	}
-	return Restored{id, Timestamp(r.AsOf), Fingerprint{Rows: r.Rows, Sum: r.Fingerprint}, Timestamp(r.Timestamp), r.Proven, publicSetup(r.Setup), r.Deleted}, nil
+	return Restored{
+		Job: id, AsOf: Timestamp(r.AsOf), Fingerprint: Fingerprint{Rows: r.Rows, Sum: r.Fingerprint}, Timestamp: Timestamp(r.Timestamp),
+		Proven: r.Proven, Setup: publicSetup(r.Setup), Deleted: r.Deleted, Indexes: restoredIndexes(r.Indexes),
+	}, nil
 }

@@ -1347,7 +1347,9 @@ type RestoreResult struct {
 	// Not set if the link is of a format before 4.
 	Setup *ClusterSetup `protobuf:"bytes,6,opt,name=setup,proto3" json:"setup,omitempty"`
 	// The rows of a replaced span that the backup does not have. Zero after a dry run.
-	Deleted       uint64 `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted uint64 `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// What became of each of the backup's indexes, after a restore of all keys into an empty cluster.
+	Indexes       []*RestoredIndex `protobuf:"bytes,8,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1433,82 @@ func (x *RestoreResult) GetDeleted() uint64 {
 	return 0
 }
 
+func (x *RestoreResult) GetIndexes() []*RestoredIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type RestoredIndex struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Fields []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	// Why the cluster does not have the index. It is not set if the index is whole.
+	Error         *Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredIndex) Reset() {
+	*x = RestoredIndex{}
+	mi := &file_api_backup_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredIndex) ProtoMessage() {}
+
+func (x *RestoredIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredIndex.ProtoReflect.Descriptor instead.
+func (*RestoredIndex) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RestoredIndex) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RestoredIndex) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *RestoredIndex) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *RestoredIndex) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // ClusterSetup is what operators had told a cluster when it made a link. A restore applies none of it.
 type ClusterSetup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1443,7 +1521,7 @@ type ClusterSetup struct {
 
 func (x *ClusterSetup) Reset() {
 	*x = ClusterSetup{}
-	mi := &file_api_backup_proto_msgTypes[18]
+	mi := &file_api_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1533,7 @@ func (x *ClusterSetup) String() string {
 func (*ClusterSetup) ProtoMessage() {}
 
 func (x *ClusterSetup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[18]
+	mi := &file_api_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1546,7 @@ func (x *ClusterSetup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSetup.ProtoReflect.Descriptor instead.
 func (*ClusterSetup) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{18}
+	return file_api_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterSetup) GetSettings() map[string]string {
@@ -1599,7 +1677,7 @@ const file_api_backup_proto_rawDesc = "" +
 	"intoPrefix\x12\x17\n" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x16\n" +
 	"\x06expect\x18\a \x03(\tR\x06expect\x12!\n" +
-	"\freplace_span\x18\x14 \x01(\bR\vreplaceSpan\"\xda\x01\n" +
+	"\freplace_span\x18\x14 \x01(\bR\vreplaceSpan\"\x8f\x02\n" +
 	"\rRestoreResult\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x06R\x04asOf\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12 \n" +
@@ -1607,7 +1685,13 @@ const file_api_backup_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x16\n" +
 	"\x06proven\x18\x05 \x01(\bR\x06proven\x12.\n" +
 	"\x05setup\x18\x06 \x01(\v2\x18.waybill.v1.ClusterSetupR\x05setup\x12\x18\n" +
-	"\adeleted\x18\a \x01(\x04R\adeleted\"\xc9\x01\n" +
+	"\adeleted\x18\a \x01(\x04R\adeleted\x123\n" +
+	"\aindexes\x18\b \x03(\v2\x19.waybill.v1.RestoredIndexR\aindexes\"|\n" +
+	"\rRestoredIndex\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\x12'\n" +
+	"\x05error\x18\x04 \x01(\v2\x11.waybill.v1.ErrorR\x05error\"\xc9\x01\n" +
 	"\fClusterSetup\x12B\n" +
 	"\bsettings\x18\x01 \x03(\v2&.waybill.v1.ClusterSetup.SettingsEntryR\bsettings\x128\n" +
 	"\tschedules\x18\x02 \x03(\v2\x1a.waybill.v1.BackupScheduleR\tschedules\x1a;\n" +
@@ -1638,7 +1722,7 @@ func file_api_backup_proto_rawDescGZIP() []byte {
 	return file_api_backup_proto_rawDescData
 }
 
-var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_backup_proto_goTypes = []any{
 	(*BackupSpan)(nil),             // 0: waybill.v1.BackupSpan
 	(*StartBackupRequest)(nil),     // 1: waybill.v1.StartBackupRequest
@@ -1658,50 +1742,53 @@ var file_api_backup_proto_goTypes = []any{
 	(*BackupLink)(nil),             // 15: waybill.v1.BackupLink
 	(*StartRestoreRequest)(nil),    // 16: waybill.v1.StartRestoreRequest
 	(*RestoreResult)(nil),          // 17: waybill.v1.RestoreResult
-	(*ClusterSetup)(nil),           // 18: waybill.v1.ClusterSetup
-	nil,                            // 19: waybill.v1.ClusterSetup.SettingsEntry
-	(*Job)(nil),                    // 20: waybill.v1.Job
-	(*Error)(nil),                  // 21: waybill.v1.Error
-	(*Window)(nil),                 // 22: waybill.v1.Window
+	(*RestoredIndex)(nil),          // 18: waybill.v1.RestoredIndex
+	(*ClusterSetup)(nil),           // 19: waybill.v1.ClusterSetup
+	nil,                            // 20: waybill.v1.ClusterSetup.SettingsEntry
+	(*Job)(nil),                    // 21: waybill.v1.Job
+	(*Error)(nil),                  // 22: waybill.v1.Error
+	(*Window)(nil),                 // 23: waybill.v1.Window
 }
 var file_api_backup_proto_depIdxs = []int32{
 	0,  // 0: waybill.v1.StartBackupRequest.span:type_name -> waybill.v1.BackupSpan
 	0,  // 1: waybill.v1.BackupSchedule.span:type_name -> waybill.v1.BackupSpan
-	20, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
-	21, // 3: waybill.v1.BackupSchedule.failure:type_name -> waybill.v1.Error
-	21, // 4: waybill.v1.BackupSchedule.upkeep_failure:type_name -> waybill.v1.Error
+	21, // 2: waybill.v1.BackupSchedule.last:type_name -> waybill.v1.Job
+	22, // 3: waybill.v1.BackupSchedule.failure:type_name -> waybill.v1.Error
+	22, // 4: waybill.v1.BackupSchedule.upkeep_failure:type_name -> waybill.v1.Error
 	6,  // 5: waybill.v1.ListSchedulesResponse.schedules:type_name -> waybill.v1.BackupSchedule
-	22, // 6: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
+	23, // 6: waybill.v1.ExpiryResult.windows:type_name -> waybill.v1.Window
 	15, // 7: waybill.v1.ExpiryResult.base:type_name -> waybill.v1.BackupLink
 	0,  // 8: waybill.v1.BackupLink.scope:type_name -> waybill.v1.BackupSpan
 	0,  // 9: waybill.v1.BackupLink.introduced:type_name -> waybill.v1.BackupSpan
 	0,  // 10: waybill.v1.StartRestoreRequest.span:type_name -> waybill.v1.BackupSpan
-	18, // 11: waybill.v1.RestoreResult.setup:type_name -> waybill.v1.ClusterSetup
-	19, // 12: waybill.v1.ClusterSetup.settings:type_name -> waybill.v1.ClusterSetup.SettingsEntry
-	6,  // 13: waybill.v1.ClusterSetup.schedules:type_name -> waybill.v1.BackupSchedule
-	1,  // 14: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
-	2,  // 15: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
-	4,  // 16: waybill.v1.Backups.GetLastLink:input_type -> waybill.v1.GetLastLinkRequest
-	11, // 17: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
-	13, // 18: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
-	6,  // 19: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
-	7,  // 20: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
-	9,  // 21: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
-	16, // 22: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
-	20, // 23: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
-	3,  // 24: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
-	5,  // 25: waybill.v1.Backups.GetLastLink:output_type -> waybill.v1.GetLastLinkResponse
-	20, // 26: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
-	20, // 27: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
-	6,  // 28: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
-	8,  // 29: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
-	10, // 30: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
-	20, // 31: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 11: waybill.v1.RestoreResult.setup:type_name -> waybill.v1.ClusterSetup
+	18, // 12: waybill.v1.RestoreResult.indexes:type_name -> waybill.v1.RestoredIndex
+	22, // 13: waybill.v1.RestoredIndex.error:type_name -> waybill.v1.Error
+	20, // 14: waybill.v1.ClusterSetup.settings:type_name -> waybill.v1.ClusterSetup.SettingsEntry
+	6,  // 15: waybill.v1.ClusterSetup.schedules:type_name -> waybill.v1.BackupSchedule
+	1,  // 16: waybill.v1.Backups.StartBackup:input_type -> waybill.v1.StartBackupRequest
+	2,  // 17: waybill.v1.Backups.ReleaseBackup:input_type -> waybill.v1.ReleaseBackupRequest
+	4,  // 18: waybill.v1.Backups.GetLastLink:input_type -> waybill.v1.GetLastLinkRequest
+	11, // 19: waybill.v1.Backups.StartCompaction:input_type -> waybill.v1.StartCompactionRequest
+	13, // 20: waybill.v1.Backups.StartExpiry:input_type -> waybill.v1.StartExpiryRequest
+	6,  // 21: waybill.v1.Backups.SetSchedule:input_type -> waybill.v1.BackupSchedule
+	7,  // 22: waybill.v1.Backups.ListSchedules:input_type -> waybill.v1.ListSchedulesRequest
+	9,  // 23: waybill.v1.Backups.RemoveSchedule:input_type -> waybill.v1.RemoveScheduleRequest
+	16, // 24: waybill.v1.Restores.StartRestore:input_type -> waybill.v1.StartRestoreRequest
+	21, // 25: waybill.v1.Backups.StartBackup:output_type -> waybill.v1.Job
+	3,  // 26: waybill.v1.Backups.ReleaseBackup:output_type -> waybill.v1.ReleaseBackupResponse
+	5,  // 27: waybill.v1.Backups.GetLastLink:output_type -> waybill.v1.GetLastLinkResponse
+	21, // 28: waybill.v1.Backups.StartCompaction:output_type -> waybill.v1.Job
+	21, // 29: waybill.v1.Backups.StartExpiry:output_type -> waybill.v1.Job
+	6,  // 30: waybill.v1.Backups.SetSchedule:output_type -> waybill.v1.BackupSchedule
+	8,  // 31: waybill.v1.Backups.ListSchedules:output_type -> waybill.v1.ListSchedulesResponse
+	10, // 32: waybill.v1.Backups.RemoveSchedule:output_type -> waybill.v1.RemoveScheduleResponse
+	21, // 33: waybill.v1.Restores.StartRestore:output_type -> waybill.v1.Job
+	25, // [25:34] is the sub-list for method output_type
+	16, // [16:25] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_backup_proto_init() }
@@ -1718,7 +1805,7 @@ func file_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_backup_proto_rawDesc), len(file_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/tallowmere/waybill/api"
@@ -42,8 +43,12 @@ func (s *Service) readTable(ctx context.Context) (t table, err error) {
 	return t, err
 }
 
-func readAll(tx *kv.Tx) (records []*wire.IndexRecord, _ error) {
-	for row, err := range tx.Scan(keys.Table(tableName), kv.ScanOptions{}) {
+func readAll(tx *kv.Tx) ([]*wire.IndexRecord, error) {
+	return decodeAll(tx.Scan(keys.Table(tableName), kv.ScanOptions{}))
+}
+
+func decodeAll(rows iter.Seq2[*wire.Row, error]) (records []*wire.IndexRecord, _ error) {
+	for row, err := range rows {
 		record, err := systable.Decode[wire.IndexRecord](row, err, recordVersion)
 		if err != nil {
 			return nil, err

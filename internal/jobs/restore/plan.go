@@ -140,7 +140,10 @@ func (r *run) planWhole(catalog chain.Catalog) (*chainpb.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link, Expected: plan.Fingerprint, Setup: plan.Setup}
+	r.saved = &wire.RestoreCheckpoint{AsOf: plan.AsOf, Spans: plan.Spans, Plan: plan.Link, Expected: plan.Fingerprint, Setup: plan.Setup.CloneVT()}
+	if r.saved.Setup != nil {
+		r.saved.Setup.Indexes = catalog.IndexesAt(plan)
+	}
 	return plan, nil
 }
 

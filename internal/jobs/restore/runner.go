@@ -84,7 +84,8 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 			}
 		}
 		if run.target().Covers(keys.Users) && !run.req.ReplaceSpan { // A live cluster keeps to its own indexes.
-			if err := r.Indexes.Restore(ctx, h, run.saved.Setup.GetIndexes()); err != nil {
+			result.Indexes, err = r.Indexes.Restore(ctx, h, run.saved.Setup.GetIndexes())
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -54,6 +54,8 @@ The restore shows the settings and backup schedules that the cluster had. It app
 		}
 		object := apijson.Object{}.With("job", id).Time("as_of", uint64(r.AsOf)).With("rows", r.Rows).With("fingerprint", r.Sum).With("proven", r.Proven)
 		object, lines := withSetup(object, r.Setup)
+		object, indexLines := withIndexes(object, r.Indexes)
+		lines += indexLines
 		if r.Deleted > 0 {
 			object, lines = object.With("deleted", r.Deleted), fmt.Sprintf("; deleted %d other rows%s", r.Deleted, lines)
 		}
