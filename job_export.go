@@ -42,7 +42,7 @@ type Exported struct {
 	PartsLeft int
 }
 
-// Export writes a span as Parquet files, and last manifest.json, into an empty directory or under an s3:// URL. This program writes
+// Export writes a span as Parquet files, and last _manifest.json, into an empty directory or under an s3:// URL. This program writes
 // a directory. A URL is written by a job of all nodes, with their credentials, which goes on if ctx ends.
 func (db *DB) Export(ctx context.Context, dest string, s Span, o ExportOptions) (Exported, error) {
 	if export.IsURL(dest) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/client/control"
+	"github.com/tallowmere/waybill/internal/jobs/export"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 	"github.com/tallowmere/waybill/internal/jobs/importer/upload"
 )
@@ -155,11 +156,15 @@ func (db *DB) ImportRows(ctx context.Context, rows iter.Seq2[Row, error], opts I
 
 // ImportFiles is [DB.ImportRows] for Parquet files, and for CSV and JSON Lines, plain or compressed. This program reads
 // local files, and the cluster reads those named by an s3:// URL, with its own credentials.
-// A file that changes before its last reading has ended fails the import.
+// A local export's folder stands for its files. A file that changes before its last reading has ended fails the import.
 //
 // A pipe ends alike whether its producer has finished or died, so it is refused without [ImportOptions.Rows],
 // [ImportOptions.Hold] or [ImportOptions.TrustPipe]. [DB.ImportCommand] needs none of them.
 func (db *DB) ImportFiles(ctx context.Context, files []string, opts ImportOptions) (ImportResult, error) {
+	files, err := export.FilesToImport(files)
+	if err != nil {
+		return ImportResult{}, err
+	}
 	spec := opts.spec()
 	read, repeatable, err := upload.Files(spec, files, opts.Rows, opts.TrustPipe)
 	if err != nil {

@@ -77,8 +77,8 @@ func playExport(d *drill, commands string) {
 	at := d.now()
 	d.run(`waybill backup create "$URL"`)
 	d.run(commands, at)
-	require.Equal(d.t, `"rows":1`+"\n"+`"rows":0`+"\n", d.run(`cat day-1/manifest.json day-2/manifest.json | tr -d ' ' | grep -o '"rows":[0-9]*'`))
-	require.FileExists(d.t, filepath.Join(d.dir, "audit", "manifest.json"))
+	require.Equal(d.t, `"rows":1`+"\n"+`"rows":0`+"\n", d.run(`cat day-1/_manifest.json day-2/_manifest.json | tr -d ' ' | grep -o '"rows":[0-9]*'`))
+	require.FileExists(d.t, filepath.Join(d.dir, "audit", "_manifest.json"))
 }
 
 func playChanges(d *drill, commands string) {

@@ -171,7 +171,7 @@ func readExport(t *testing.T, dir string, result answer) byKey {
 			Bytes int64
 		}
 	}
-	data, err := os.ReadFile(filepath.Join(dir, "manifest.json"))
+	data, err := os.ReadFile(filepath.Join(dir, "_manifest.json"))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &manifest))
 	entries, err := os.ReadDir(dir)

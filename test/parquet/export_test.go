@@ -88,7 +88,7 @@ func TestPartsOfABackupsExportShareOneTimeAndTheLastWritesTheManifest(t *testing
 	w.run("backup", "create", backup)
 	require.Equal(t, 1, w.run(part(1)...).PartsLeft)
 	require.Equal(t, 1, w.run(part(1)...).PartsLeft, "a part may be run again")
-	require.NoFileExists(t, filepath.Join(dir, "manifest.json"))
+	require.NoFileExists(t, filepath.Join(dir, "_manifest.json"))
 	w.fails(1, "already_exists", append(part(3), "--text")...)
 
 	whole := w.run(part(3)...)

@@ -41,13 +41,15 @@ func TestAColumnInTheFoldersHasOneTypeWhoeverReadsItsFiles(t *testing.T) {
 	}
 }
 
+func oneEarlierNode(cfg *server.Config) {
+	if slices.Index(cfg.Join, cfg.Listener.Addr().String()) == 0 {
+		cfg.Protocol = protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.V7}
+	}
+}
+
 // Bug 4081.
 func TestNoNodeReadsParquetBesideOneOfAnEarlierRelease(t *testing.T) {
-	w := start(t, func(cfg *server.Config) {
-		if slices.Index(cfg.Join, cfg.Listener.Addr().String()) == 0 {
-			cfg.Protocol = protocol.Versions{Oldest: protocol.Oldest, Newest: protocol.V7}
-		}
-	})
+	w := start(t, oneEarlierNode)
 	named, file := w.store("named.parquet", 1)
 	unnamed, _ := w.store("unnamed", 2)
 	for range 6 {
@@ -69,4 +71,34 @@ func TestNoNodeReadsParquetBesideACallerThatReadsSomeByEarlierRules(t *testing.T
 	spec.Inputs = append(spec.Inputs, &api.ImportSpec_Input{Name: file, Streamed: true})
 	_, err = imports.CheckImport(t.Context(), spec)
 	require.ErrorContains(t, err, "an earlier release's rules")
+}
+
+// Bug 4082.
+func TestAnExportsFolderImportsIfItIsWhole(t *testing.T) {
+	w := start(t)
+	w.fill()
+	url, dir := w.url("day-1")
+	exported := w.run("export", url)
+	all, err := filepath.Glob(filepath.Join(dir, "*"))
+	require.NoError(t, err)
+	require.Equal(t, append([]string{filepath.Join(dir, "_manifest.json")}, parquetFiles(t, dir)...), all)
+	check := []string{"import", "run", "--dry-run", "--on-existing", "replace"}
+	require.Equal(t, exported.Rows, w.run(append(check, dir)...).Rows)
+	require.Equal(t, exported.Rows, w.run(append(check, all...)...).Rows)
+
+	require.NoError(t, os.Rename(all[0], filepath.Join(dir, "manifest.json")))
+	require.Equal(t, exported.Rows, w.run(append(check, dir)...).Rows)
+	_, stray := w.store("day-1/stray.parquet", 1)
+	w.fails(1, "is no file of the export", append(check, dir)...)
+	require.NoError(t, os.Rename(stray, all[1]))
+	w.fails(1, "bytes that its export's manifest lists", append(check, dir)...)
+	w.fails(1, "no whole export", append(check, w.bucket)...)
+}
+
+func TestAJobBesideAnEarlierReleaseGivesTheManifestThatOnesName(t *testing.T) {
+	w := start(t, oneEarlierNode)
+	url, dir := w.url("day-1")
+	w.run("export", url)
+	require.FileExists(t, filepath.Join(dir, "manifest.json"))
+	w.fails(1, "manifest.json", "export", url)
 }

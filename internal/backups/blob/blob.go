@@ -45,6 +45,7 @@ type Store interface {
 	// CopyRange is GetRange into the start of to, parts of which it may write several times.
 	CopyRange(ctx context.Context, name string, off, n int64, to io.WriterAt) error
 	// List yields the objects whose names start with prefix, in byte order. It ends after an error.
+	// A folder's marker is no object.
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
 	// Delete removes objects, in any order. Deleting an absent one succeeds.
 	Delete(ctx context.Context, names ...string) error

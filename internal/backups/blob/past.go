@@ -43,7 +43,7 @@ func (p *past) then(ctx context.Context, prefix string) (found map[string]minio.
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(found, func(_ string, info minio.ObjectInfo) bool { return info.IsDeleteMarker })
+	maps.DeleteFunc(found, func(_ string, info minio.ObjectInfo) bool { return info.IsDeleteMarker || marksFolder(info) })
 	for name, info := range found {
 		p.versions.Store(name, info.VersionID)
 	}

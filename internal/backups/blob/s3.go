@@ -187,6 +187,9 @@ func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[Object, err
 						return info.Err
 					}
 					options.StartAfter = info.Key
+					if marksFolder(info) {
+						continue
+					}
 					if done = !yield(Object{Name: strings.TrimPrefix(info.Key, s.loc.Key("")), Size: info.Size, Version: info.ETag}, nil); done {
 						return nil
 					}
@@ -201,6 +204,11 @@ func (s *s3Store) List(ctx context.Context, prefix string) iter.Seq2[Object, err
 			}
 		}
 	}
+}
+
+// marksFolder reports whether an object is the empty one by which consoles and Hadoop show a folder.
+func marksFolder(info minio.ObjectInfo) bool {
+	return info.Size == 0 && strings.HasSuffix(info.Key, "/")
 }
 
 func (s *s3Store) onObject(ctx context.Context, name string, attempt func(key string) error) error {

@@ -33,6 +33,8 @@ type Export struct {
 	// ID is the same for all who may go on with this export, and for nobody else.
 	ID   string
 	Part rows.Part
+	// BesideEarlierRelease gives the manifest the name by which a node of that release, which may adopt the job, would know it.
+	BesideEarlierRelease bool
 	// Plan is called unless the destination has this export's plan. It need not set the job's ID.
 	Plan func(context.Context) (*wire.ParquetPlan, error)
 	// Write has units written, and tells done of each. It may do so from several goroutines.
@@ -104,11 +106,11 @@ func (e *Export) claim(ctx context.Context) (*wire.ParquetPlan, error) {
 		return nil, err
 	}
 	// Another export may have come and gone since the listing. It removed its plan only after it had written its manifest.
-	if manifest, err := getIfThere(ctx, e.To, ManifestName); err != nil {
+	if name, manifest, err := e.anyManifest(ctx); err != nil {
 		return nil, err
 	} else if manifest != nil {
 		_ = e.To.Delete(ctx, planName) // It is in nobody's way.
-		return nil, errTaken(ManifestName)
+		return nil, errTaken(name)
 	}
 	if plan, err = e.storedPlan(ctx); plan == nil && err == nil {
 		err = errTaken(planName)

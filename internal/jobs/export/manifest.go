@@ -11,8 +11,11 @@ import (
 	"github.com/tallowmere/waybill/internal/client/apijson"
 )
 
-// ManifestName is the file that makes an export whole.
-const ManifestName = "manifest.json"
+// ManifestName is the file that makes an export whole. Readers of a folder of Parquet pass over names that start with "_".
+// Release 901ef8be knows it only as earlierManifestName.
+const ManifestName, earlierManifestName = "_manifest.json", "manifest.json"
+
+var manifestNames = []string{ManifestName, earlierManifestName}
 
 // manifest is described in docs/tasks/export.md.
 type manifest struct {
@@ -77,7 +80,11 @@ func (e *Export) publish(ctx context.Context, plan *wire.ParquetPlan, units []*w
 	if err != nil {
 		return nil, err
 	}
-	return m.result(), e.To.Put(ctx, ManifestName, append(data, '\n'))
+	name := ManifestName
+	if e.BesideEarlierRelease {
+		name = earlierManifestName
+	}
+	return m.result(), e.To.Put(ctx, name, append(data, '\n'))
 }
 
 // listFiles returns the export's files, and fails unless they are exactly those of its units.
@@ -104,9 +111,19 @@ func (e *Export) listFiles(ctx context.Context, units []*wire.ParquetWritten) (f
 	return files, nil
 }
 
+// anyManifest returns no data unless the destination has some export's.
+func (e *Export) anyManifest(ctx context.Context) (name string, data []byte, err error) {
+	for _, name = range manifestNames {
+		if data, err = getIfThere(ctx, e.To, name); data != nil || err != nil {
+			break
+		}
+	}
+	return name, data, err
+}
+
 // manifest returns nil unless the destination has this export's.
 func (e *Export) manifest(ctx context.Context) (*manifest, error) {
-	data, err := getIfThere(ctx, e.To, ManifestName)
+	_, data, err := e.anyManifest(ctx)
 	var m manifest
 	if err != nil || json.Unmarshal(data, &m) != nil || m.Export != e.ID {
 		return nil, err

@@ -66,7 +66,7 @@ func (inc *incarnation) startServices(n *Node) {
 	api.RegisterBackupsServer(forJobs, backups)
 	wire.RegisterBackupWorkerServer(forJobs, backups)
 	exports := exportjob.New(exportjob.Config{
-		DB: inc.db, Jobs: jobs, Blobs: inc.cfg.Blobs, Logger: inc.log, HeapBytes: inc.cfg.Limits.HeapBytes,
+		DB: inc.db, Jobs: jobs, Blobs: inc.cfg.Blobs, Logger: inc.log, HeapBytes: inc.cfg.Limits.HeapBytes, Has: inc.has,
 		Throttle: pace.NewThrottle(inc.meter.Idle, func() uint64 { return inc.cfg.Limits.settings().With(inc.members.Policy()).BackupRate }),
 	})
 	api.RegisterExportsServer(forJobs, exports)

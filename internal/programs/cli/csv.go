@@ -140,6 +140,9 @@ func csvCell(value any) string {
 	case []byte:
 		return source.SpreadsheetCell(string(v))
 	case json.RawMessage:
+		if bytes.HasPrefix(v, []byte(`"`)) {
+			return source.SpreadsheetCell(string(fieldBytes(v)))
+		}
 		const digitsKept = 15 // by a spreadsheet
 		if digits := strings.Replace(strings.TrimPrefix(string(v), "-"), ".", "", 1); len(digits) > digitsKept && strings.Trim(digits, "0123456789") == "" {
 			return source.SpreadsheetCell(string(v))

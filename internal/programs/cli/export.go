@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/waybill/internal/jobs/export/columns"
 )
 
-const exportHelp = `DEST is an empty directory or s3:// URL. It gets Parquet files and last manifest.json, without which
+const exportHelp = `DEST is an empty directory or s3:// URL. It gets Parquet files and last _manifest.json, without which
 the export is not whole. The columns are key, value, timestamp, deleted, author and the --fields.
 With --since or --cursor it holds every version after that, deletions included.`
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -70,8 +71,10 @@ func (v *rowView) object(row waybill.Row) apijson.Object {
 	}
 	members := v.members(row.Value)
 	for _, name := range v.fields {
-		if raw, has := members[name]; has {
+		if raw, has := members[name]; has && utf8.Valid(raw) {
 			object = object.With(name, raw)
+		} else if has {
+			object = object.Bytes(name, fieldBytes(raw))
 		}
 	}
 	return object
@@ -86,9 +89,7 @@ func (v *rowView) line(row waybill.Row) string {
 	}
 	cells, members := []string{showBytes(row.Key)}, v.members(row.Value)
 	for _, name := range v.fields {
-		text := string(members[name])
-		_ = json.Unmarshal(members[name], &text) // What is no string stays as it is written.
-		cells = append(cells, showBytes([]byte(text)))
+		cells = append(cells, showBytes(fieldBytes(members[name])))
 	}
 	return strings.Join(cells, "\t")
 }

@@ -32,6 +32,24 @@ func cell(t *testing.T, fields string, v rows.Entry) (parquet.Value, error) {
 	return read[0][len(read[0])-1], nil
 }
 
+// Bug 4026.
+func TestNoBoundHidesANaN(t *testing.T) {
+	layout, err := New("degrees=probe.degrees:float,kilos:int", false)
+	require.NoError(t, err)
+	var data bytes.Buffer
+	file := layout.NewFile(&data)
+	for _, degrees := range []string{`4.25`, `"NaN"`} {
+		require.NoError(t, file.Add(&rows.Entry{Key: []byte("k"), Value: fmt.Appendf(nil, `{"probe":{"degrees":%s},"kilos":7}`, degrees)}))
+	}
+	require.NoError(t, file.Close())
+	written, err := parquet.OpenFile(bytes.NewReader(data.Bytes()), int64(data.Len()))
+	require.NoError(t, err)
+	chunks := written.Metadata().RowGroups[0].Columns[len(fixedNames):]
+	require.Empty(t, chunks[0].MetaData.Statistics.MaxValue)
+	require.Zero(t, chunks[0].ColumnIndexOffset)
+	require.NotEmpty(t, chunks[1].MetaData.Statistics.MaxValue)
+}
+
 func TestAFieldIsConvertedExactlyOrFailsWithItsKey(t *testing.T) {
 	const refused, null = "refused", "<null>"
 	for kind, cases := range map[string]map[string]string{

@@ -39,8 +39,17 @@ type File struct {
 
 // NewFile starts a file. Its pages are plain and of version 1, which every reader takes.
 func (l *Layout) NewFile(to io.Writer) *File {
-	writer := parquet.NewGenericWriter[any](to, l.schema, parquet.Compression(codec), parquet.DefaultEncoding(&parquet.Plain), parquet.DataPageVersion(1),
-		parquet.WriteBufferSize(0), parquet.SkipPageBounds("value"), parquet.SkipPageStatistics("value"))
+	options := []parquet.WriterOption{
+		l.schema, parquet.Compression(codec), parquet.DefaultEncoding(&parquet.Plain), parquet.DataPageVersion(1),
+		parquet.WriteBufferSize(0), parquet.SkipPageBounds("value"), parquet.SkipPageStatistics("value"),
+	}
+	for _, f := range l.fields {
+		// Bounds leave NaN out, and DuckDB would skip such rows by them. Whether one will come is not known yet.
+		if f.node.Type().Kind() == parquet.Double {
+			options = append(options, parquet.SkipPageBounds(f.name), parquet.SkipPageStatistics(f.name))
+		}
+	}
+	writer := parquet.NewGenericWriter[any](to, options...)
 	return &File{Layout: l, writer: writer, batch: make([][]parquet.Value, len(fixedNames)+len(l.fields))}
 }
 

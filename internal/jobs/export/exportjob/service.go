@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/jobs/dispatch"
@@ -40,6 +41,8 @@ type Config struct {
 	// Throttle paces the node's reading while it serves clients.
 	Throttle  *pace.Throttle
 	HeapBytes int64
+	// Has reports whether the cluster has a feature.
+	Has func(context.Context, protocol.Feature) (bool, error)
 }
 
 // Service is one node's api.ExportsServer and wire.ParquetWorkerServer.
@@ -121,6 +124,11 @@ func (r runner) Run(ctx context.Context, h *job.Handle) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	skipped, err := r.cfg.Has(ctx, protocol.SkippedManifests)
+	if err != nil {
+		return nil, err
+	}
+	e.BesideEarlierRelease = !skipped
 	e.Plan = func(ctx context.Context) (*wire.ParquetPlan, error) {
 		return r.cluster.Plan(ctx, req.Spec, export.FileBytes)
 	}
@@ -191,5 +199,5 @@ func (r runner) Undo(ctx context.Context, h *job.Handle) error {
 
 // Quit implements job.Quitter.
 func (runner) Quit(_ context.Context, _ *job.Handle, failure error) error {
-	return job.Partial("the export is whole only if its destination has " + export.ManifestName + ", which could not be confirmed: " + failure.Error())
+	return job.Partial("the export is whole only if its destination has a manifest, which could not be confirmed: " + failure.Error())
 }
