@@ -62,6 +62,11 @@ var storageBugs = append([]bug{
 		treeTests + " -seeds 40", "TestConcurrentHistoriesMatchTheirModels",
 	},
 	{
+		"R2", "a restore's sheets or an index's entries cut out rows that were merged meanwhile",
+		[]edit{{"internal/storage/lsm/ingest.go", "!sameAsIn(planned, e.runs[:i+1], s.Span)", "!sameAsIn(planned, e.runs[:i], s.Span)"}, uncheckedPuts},
+		versionTests, "TestNoKindOfTableErasesAnImportThatIsMergedMeanwhile",
+	},
+	{
 		"R2", "a separate table cuts out what its run has gained since its plan",
 		[]edit{{"internal/storage/lsm/separate.go", "!sameAsIn(planned, e.runs, s.Span) || ", ""}, uncheckedPuts},
 		treeTests, "TestASeparateTableKeepsWhatItsRunHasGainedSinceItsPlan",
