@@ -76,7 +76,13 @@ func Prune(ctx context.Context, store blob.Store, madeBy, now hlc.Timestamp, hel
 // pruneChain deletes some files, which are given by the link that has joined them.
 func pruneChain(ctx context.Context, proof prover, c chain.Chain, unneeded map[uint32][]chain.File) error {
 	joined := slices.DeleteFunc(slices.Clone(c.Links), func(l chain.Link) bool { return len(unneeded[l.Link]) == 0 })
-	if err := proof.replaces(ctx, c, joined...); err != nil {
+	// A merged link that goes may reach beyond the joined link, and be the only sound copy of what lies there.
+	replacing := slices.DeleteFunc(slices.Clone(c.Links), func(l chain.Link) bool {
+		return !slices.ContainsFunc(joined, func(j chain.Link) bool {
+			return slices.ContainsFunc(unneeded[j.Link], func(f chain.File) bool { return f.First <= l.Link && l.Run().First <= f.Last })
+		})
+	})
+	if err := proof.replaces(ctx, c, replacing...); err != nil {
 		return fmt.Errorf("chain %d keeps the links that were joined: %w", c.Number, err)
 	}
 	for _, l := range joined {
@@ -92,8 +98,12 @@ func prune(ctx context.Context, store blob.Store, files []chain.File, writersOf 
 	for _, f := range files {
 		writers, names = append(writers, writersOf[f]...), append(names, f.Name())
 	}
+	return deleteWithObjects(ctx, store, names, writers)
+}
+
+// deleteWithObjects is for manifests that readers ignore. The objects go first, since only the manifests say which were their own.
+func deleteWithObjects(ctx context.Context, store blob.Store, names, writers []string) error {
 	slices.Sort(writers)
-	// Objects go first, since only a replaced manifest says which of them were its own.
 	var swept Swept
 	err := swept.remove(ctx, store, foldersOf(slices.Values(writers)), true, func(name string) (bool, error) { return madeBy(writers, name), nil })
 	if err != nil || swept.LockedObjects > 0 {

@@ -51,7 +51,8 @@ func Verify(ctx context.Context, store blob.Store, expected ...[]byte) (report R
 		catalog = s.catalog
 		// What a compaction or an expiry has replaced meanwhile is not damaged, and its successor must be read.
 		layout := chain.NewLayout(s.listed)
-		if failure != nil && !slices.ContainsFunc(slices.Collect(maps.Keys(v.damaged)), func(f chain.File) bool { return !layout.Needs(f) }) {
+		replaced := func(f chain.File) bool { return !layout.Needs(f) || !slices.Contains(s.listed, f) }
+		if failure != nil && !slices.ContainsFunc(slices.Collect(maps.Keys(v.damaged)), replaced) {
 			break
 		}
 		report, failure = v.run(ctx, store, s, expected)

@@ -46,6 +46,8 @@ const (
 	PinsPrefix    = "pins/"
 	ProbesPrefix  = "probes/"
 	ObjectsPrefix = "data/"
+	// OutdatedPrefix comes before the name of a merged link whose objects are being deleted.
+	OutdatedPrefix = "outdated/"
 )
 
 // ID is a link's place under a URL.

@@ -73,10 +73,8 @@ func (c compactor) run(ctx context.Context, h *job.Handle, req *api.StartCompact
 	if err := m.prune(ctx); err != nil {
 		return nil, err
 	}
-	if req.JoinOnly && result.Merged > 0 {
-		if err := m.dropOutdated(ctx); err != nil {
-			return nil, err
-		}
+	if err := m.dropOutdated(ctx); err != nil {
+		return nil, err
 	}
 	return result.MarshalVT()
 }

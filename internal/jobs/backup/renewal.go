@@ -53,12 +53,21 @@ func (m *merger) mergeIfDue(ctx context.Context, target *chain.Chain) error {
 	return m.mergeAll(ctx, target, []chain.Run{{Last: target.Last().Link}})
 }
 
-// dropOutdated follows a schedule's merge of a whole chain.
+// dropOutdated is for each compaction of a schedule that merges whole chains, since an earlier one may have failed after its merge.
+// Any other only finishes what those have begun.
 func (m *merger) dropOutdated(ctx context.Context) error {
+	schedule, err := m.ownSchedule(ctx)
+	if err != nil {
+		return err
+	}
+	if time.Duration(schedule.GetFullEvery()) < m.Limits.mergeEvery()*3/2 {
+		return archive.FinishDrops(ctx, m.store)
+	}
 	now, err := systable.Now(ctx, m.DB)
 	if err != nil {
 		return err
 	}
-	m.handle.Report("deleting outdated merged links", 0, 0, "")
-	return archive.DropOutdated(ctx, m.store, m.steady(now, archive.PinFor), m.held)
+	const phase = "deleting outdated merged links"
+	m.handle.Report(phase, 0, 0, "")
+	return archive.DropOutdated(ctx, m.store, m.steady(now, archive.PinFor), m.held, m.readBack(ctx, phase))
 }
