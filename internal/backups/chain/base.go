@@ -31,6 +31,8 @@ func (c Chain) DraftBase(number uint32) (*chainpb.Manifest, *chainpb.Plan) {
 	m := l.CloneVT()
 	m.Start, m.Introduced, m.Ledger, m.Earlier, m.Replaces, m.FullEnd = l.End, m.Scope, StatusesOf(replaced), namedBy(replaced), l.Hash, c.FullEnd()
 	m.Parent, m.Reason, m.RunEnds, m.Events = nil, "", nil, nil
+	// An earlier chain may have times in these periods, and cannot know of them.
+	m.Reverted = revertedOf(replaced)
 	m.Job, m.Root, m.Bytes, m.Writers, m.First, m.Joined, m.Made, m.Signature = 0, nil, 0, nil, 0, nil, 0, nil
 	return m, c.plan(Run{0, number}, l.End, chainpb.Set(l.Scope))
 }

@@ -9,30 +9,32 @@ import (
 )
 
 // Expirable returns the chains that no time from before on needs. The last that has the latest state of
-// some keys always stays, and so does one that may have it once its damage is repaired.
+// some keys always stays, and so does one that may have it once its damage is repaired. So does the last that knows
+// some of another's times to have no state.
 func (c Catalog) Expirable(before hlc.Timestamp) (numbers []uint32) {
 	for _, chain := range c {
-		if _, covered := c.Heirs(chain, nil); covered && c.endOf(chain) < before {
+		if _, covered := c.Heirs(chain, nil); covered && c.endOf(chain) < before && !c.lastToWarn(chain) {
 			numbers = append(numbers, chain.Number)
 		}
 	}
 	return numbers
 }
 
-// Heirs returns the later chains, other than some that are going, that take over a chain's keys and end no sooner.
-// It also reports whether they have all of the keys.
+// Heirs returns the later chain, other than some that are going, that has all of a chain's keys and ends no sooner. Failing that, it
+// returns those that have some of them, and false. They do not take over even together, since a restore reads one chain (B11).
 func (c Catalog) Heirs(of Chain, going []uint32) (heirs []Chain, covered bool) {
 	rest, end := of.users(), c.endOf(of)
 	for _, later := range c {
 		if later.Number <= of.Number || len(later.Links) == 0 || later.Last().End < end || slices.Contains(going, later.Number) {
 			continue
 		}
-		left := Minus(rest, chainpb.Set(later.Last().Scope))
+		scope := chainpb.Set(later.Last().Scope)
+		if len(Minus(of.users(), scope)) == 0 {
+			return []Chain{later}, true
+		}
+		left := Minus(rest, scope)
 		if !slices.EqualFunc(left, rest, span.Span.Equal) {
 			heirs, rest = append(heirs, later), left
-		}
-		if len(rest) == 0 {
-			return heirs, true
 		}
 	}
 	return heirs, false

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/waybill/api/chainpb"
 )
 
@@ -61,9 +63,8 @@ func (c Chain) Joins(limit int) (runs []Run) {
 	for size := uint64(firstJoin); size <= last && len(runs) == 0; size *= tierLinks {
 		block := func(l Link) uint64 { return uint64(l.Run().First-1) / size }
 		for rest := c.Links[1:]; len(rest) > 0 && excess > 0 && (block(rest[0])+1)*size <= last; {
-			// A link that introduces keys cuts off the history before it, so it can only start a run.
 			n := 1
-			for n < len(rest) && block(rest[n]) == block(rest[0]) && len(rest[n].Introduced) == 0 {
+			for n < len(rest) && block(rest[n]) == block(rest[0]) && c.joinable(len(c.Links)-len(rest)+n) {
 				n++
 			}
 			if n > 1 {
@@ -73,6 +74,22 @@ func (c Chain) Joins(limit int) (runs []Run) {
 		}
 	}
 	return runs
+}
+
+// joinable reports whether the i-th link may share a run with the incremental before it. A joined link says of all its times
+// what its last link does, so a link that says anything else starts a run (B12).
+func (c Chain) joinable(i int) bool {
+	l, before := c.Links[i], c.Links[i-1]
+	sameIndex := func(a, b *chainpb.IndexDefinition) bool { return proto.Equal(a, b) }
+	switch {
+	// An introduction cuts off the history before it.
+	case len(l.Introduced) > 0:
+		return false
+	case !proto.Equal(l.Setup, before.Setup), l.RunBegan != before.RunBegan, l.SharedUntil != before.SharedUntil:
+		return false
+	}
+	// A time within a link also gets the indexes of the link before. So the first link with other indexes stays alone.
+	return slices.EqualFunc(before.Setup.GetIndexes(), c.Links[i-2].Setup.GetIndexes(), sameIndex)
 }
 
 // TooLong returns the newest chain that has links to join, other than some.
@@ -91,11 +108,10 @@ func (c Chain) DraftJoined(run Run) (*chainpb.Manifest, *chainpb.Plan) {
 	first, m := links[0], links[len(links)-1].CloneVT()
 	m.First, m.Parent, m.Start, m.Introduced, m.Ledger = run.First, first.Parent, first.Start, first.Introduced, StatusesOf(links)
 	m.Joined, m.RunEnds, m.Root, m.Bytes, m.Writers, m.Earlier = nil, nil, nil, 0, nil, namedBy(links)
-	m.Events, m.Reverted = FitEvents(eventsOf(links), joinedEventBytes), nil
+	m.Events, m.Reverted = FitEvents(eventsOf(links), joinedEventBytes), revertedOf(links)
 	for _, l := range links {
 		m.Joined = append(m.Joined, l.hashes()...)
 		m.RunEnds = append(m.RunEnds, l.RunEnds...)
-		m.Reverted = append(m.Reverted, l.Reverted...)
 		if l.LostUntil != 0 {
 			m.LostFrom, m.LostUntil = min(cmp.Or(m.LostFrom, l.LostFrom), l.LostFrom), max(m.LostUntil, l.LostUntil)
 		}

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -18,6 +20,29 @@ func (c Catalog) reverted(yield func(*chainpb.Reverted) bool) {
 			}
 		}
 	}
+}
+
+func revertedOf(links []Link) (periods []*chainpb.Reverted) {
+	for _, l := range links {
+		periods = append(periods, l.Reverted...)
+	}
+	return periods
+}
+
+// Names reports whether one of the chain's links names the period before a fill.
+func (c Chain) Names(fill *chainpb.Reverted) bool {
+	return slices.ContainsFunc(revertedOf(c.Links), func(p *chainpb.Reverted) bool { return p.Until == fill.Until })
+}
+
+// lastToWarn reports whether another chain would pass an empty cluster off as a state, if one were gone with what it names.
+func (c Catalog) lastToWarn(of Chain) bool {
+	return slices.ContainsFunc(revertedOf(of.Links), func(p *chainpb.Reverted) bool {
+		mayHave := func(other Chain) bool {
+			return other.Number != of.Number && !other.Names(p) && c.endOf(other) > p.After && (len(other.Links) == 0 || other.Links[0].Start < p.Until)
+		}
+		namesLater := func(other Chain) bool { return other.Number > of.Number && other.Names(p) }
+		return p.BeforeFill && slices.ContainsFunc(c, mayHave) && !slices.ContainsFunc(c, namesLater)
+	})
 }
 
 // PlanState is [Catalog.Plan] for whoever takes the result for a state that the cluster had.

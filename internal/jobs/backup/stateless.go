@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/internal/backups/chain"
@@ -50,11 +49,13 @@ func (r *run) noteReverted(ctx context.Context, draft *chainpb.Manifest) error {
 
 // noteFills names each period whole, once in a chain, since the links that were made while the cluster waited could not know of it.
 func (r *run) noteFills(ctx context.Context, catalog chain.Part, draft *chainpb.Manifest) error {
-	start, named := draft.Start, []*chainpb.Reverted(nil)
+	start, own := draft.Start, catalog.Find(draft.Chain)
 	for _, l := range catalog.Links() {
-		if start = min(start, l.Start); l.Chain == draft.Chain {
-			named = append(named, l.Reverted...)
-		}
+		start = min(start, l.Start)
+	}
+	// An earlier chain that was not read may have any time, and may outlast those in between.
+	if draft.Chain > 1 && catalog.Find(1) == nil {
+		start = 0
 	}
 	for row, err := range r.DB.Scan(ctx, keys.Table(fillsTable), kv.ScanOptions{}) {
 		p := &chainpb.Reverted{}
@@ -64,7 +65,7 @@ func (r *run) noteFills(ctx context.Context, catalog chain.Part, draft *chainpb.
 		if err != nil {
 			return err
 		}
-		if start < p.Until && p.Until <= draft.End && !slices.ContainsFunc(named, func(n *chainpb.Reverted) bool { return n.Until == p.Until }) {
+		if start < p.Until && p.Until <= draft.End && (own == nil || !own.Names(p)) {
 			draft.Reverted = append(draft.Reverted, p)
 		}
 	}

@@ -118,3 +118,15 @@ func TestOtherRestoresLeaveTheClusterItsOwnPast(t *testing.T) {
 		c.requirePast("z", map[waybill.Timestamp]error{empty: waybill.ErrNotCovered, during: nil})
 	})
 }
+
+// Bug 4240. A backup reads only the newest chains, and the first outlasts them because it has more keys.
+func TestEachLaterChainNamesTheTimeThatTheClusterStoodEmpty(t *testing.T) {
+	c, _ := besideLedger(t)
+	blank := c.backUp().End
+	c.restoreLedger(waybill.RestoreOptions{})
+	for range 5 {
+		must(c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Full: true, Span: new(waybill.Prefix("a/"))}))
+	}
+	require.Equal(t, []uint32{2, 3, 4, 5}, c.expire(c.now("").at, true).Chains)
+	require.ErrorIs(t, failureOf(c.auditorsCopy().Get(t.Context(), blank, []byte("a/1"))), waybill.ErrNotCovered)
+}
