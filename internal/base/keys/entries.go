@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/tallowmere/waybill/internal/base/span"
 )
@@ -40,6 +41,12 @@ func CutIndex(key []byte) (prefix []byte, id uint64, rest []byte) {
 		return nil, 0, nil
 	}
 	return key[indexHeadBytes:end:end], binary.BigEndian.Uint64(key[end:]), key[end+indexIDBytes:]
+}
+
+// Veiled returns a key as messages, logs and reports may show it. An entry has some of a row's value, so only its index is left.
+func Veiled(key []byte) []byte {
+	_, _, rest := CutIndex(key)
+	return slices.Clip(key[:len(key)-len(rest)])
 }
 
 // RowsOf returns the users' keys that a span of one index's entries tells of, or the entry at its start if it has no end.

@@ -64,8 +64,13 @@ func IsUser(key []byte) bool { return len(key) > 0 && key[0] == userTag }
 // IsTxn is the same for Txns.
 func IsTxn(key []byte) bool { return len(key) > 0 && key[0] == txnTag }
 
-// Bare returns a key or a span's bound as users see it. Both ends of Users come out empty.
-func Bare(key []byte) []byte { return key[1:] }
+// Bare returns a key or a span's bound as users see it. Both ends of Users come out empty, and an entry comes out [Veiled].
+func Bare(key []byte) []byte {
+	if key[0] == vacantTag {
+		key = Veiled(key)
+	}
+	return key[1:]
+}
 
 // System returns the key of a row in one of the cluster's own tables.
 func System(table string, row []byte) []byte {

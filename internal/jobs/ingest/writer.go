@@ -112,7 +112,7 @@ func (w *Writer) add(row *rows.Entry) error {
 	key := row.Key
 	row.Author = w.Author
 	if order := bytes.Compare(key, w.last); order < 0 || order == 0 && w.until == 0 {
-		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", key, w.last)
+		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", keys.Veiled(key), keys.Veiled(w.last))
 	}
 	if err := w.entries.add(w, key, row.Value); err != nil {
 		return err

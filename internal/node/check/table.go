@@ -61,7 +61,7 @@ func (s *Service) check(ctx context.Context, within span.Span, rest time.Duratio
 // record takes the compared keys out of the table's rows, and then adds its own.
 func (s *Service) record(ctx context.Context, c comparison) error {
 	if m := c.mismatch; m != nil {
-		s.cfg.Logger.Error("the replicas of a range differ", "range", m.Range, "odd_nodes", oddNodes(m), "among", keysOf(m))
+		s.cfg.Logger.Error("the replicas of a range differ", "range", m.Range, "odd_nodes", oddNodes(m), "among", span.Span{Start: keys.Veiled(m.Start), End: keys.Veiled(m.End)})
 	}
 	ctx, cancel := context.WithTimeout(ctx, pageTime)
 	defer cancel()

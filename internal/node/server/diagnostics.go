@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/eventlog"
 )
 
@@ -67,7 +68,9 @@ func (d diagnostics) ReportNode(context.Context, *api.ReportNodeRequest) (*api.R
 		fmt.Fprintln(&replicas, err)
 	} else {
 		for _, r := range inc.store.Ranges() {
-			fmt.Fprintf(&replicas, "held=%v current=%v %v\n", r.Held, r.Current, r.Route)
+			route := r.Route.CloneVT()
+			route.Range.Start, route.Range.End = keys.Veiled(route.Range.Start), keys.Veiled(route.Range.End)
+			fmt.Fprintf(&replicas, "held=%v current=%v %v\n", r.Held, r.Current, route)
 		}
 	}
 	return &api.ReportNodeResponse{Files: map[string][]byte{

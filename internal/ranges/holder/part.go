@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/ranges/command"
@@ -76,7 +77,7 @@ func (h *committer) vote(c *Call, plan *txn.Plan) verdict {
 	var e evaluation
 	if v := h.admitted(c, func(_ *Call, now hlc.Timestamp) (v verdict) {
 		if in := h.txns.Intents.Part(key, req.Attempt.Nonce); in != nil && !in.Holds(plan) {
-			return refuse(api.Errorf(api.Code_INTERNAL, "an attempt has two different parts under key %q", key))
+			return refuse(api.Errorf(api.Code_INTERNAL, "an attempt has two different parts under key %q", keys.Veiled(key)))
 		} else if in != nil && in.Durable {
 			return respond(&wire.Response{Timestamp: in.Part.Vote, Rows: in.Part.Results, Roomy: len(in.Part.Adds) > 0})
 		} else if in != nil {

@@ -166,6 +166,9 @@ func (p *Plan) Run(present func(key []byte) (*wire.Row, error)) ([]*wire.Row, er
 
 // Conflict returns the error for a transaction whose read of key no longer holds.
 func Conflict(key []byte) error {
+	if prefix, id, _ := keys.CutIndex(key); id != 0 {
+		return api.Errorf(api.Code_CONFLICT, "what the transaction looked up in an index of %q has changed since", prefix)
+	}
 	return api.Errorf(api.Code_CONFLICT, "what the transaction read at key %q has changed since", keys.Bare(key))
 }
 

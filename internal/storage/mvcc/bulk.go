@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -61,7 +62,7 @@ func blockSpan(block []byte) (span.Span, error) {
 		if first == nil {
 			first = row.Key
 		} else if bytes.Compare(last, row.Key) >= 0 {
-			return span.Span{}, api.Errorf(api.Code_INVALID, "a block's key %q is repeated or out of order", row.Key)
+			return span.Span{}, api.Errorf(api.Code_INVALID, "a block's key %q is repeated or out of order", keys.Veiled(row.Key))
 		}
 		last = row.Key
 	}
