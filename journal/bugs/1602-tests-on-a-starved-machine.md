@@ -23,10 +23,18 @@ See [1791](1791-late-timers-kept-a-connection.md). The test is unchanged, and pa
 
 **Fix.** The test runs in the simulator, with the same sizes and limits. Its cluster is now ten seconds old, where it had only just started.
 
-## `TestBurstInAClientThatIsShortOfCPULeavesNoTrace` (open)
+## `TestBurstInAClientThatIsShortOfCPULeavesNoTrace`
 
 **How it showed.** 86 transactions a second in the burst, where 95 were required.
 
 **Cause.** It compares the burst's rate with capacities measured before and after. With 40 busy loops on its two cores during only the burst, it got 7 where 254 were required, and the old rate was back afterwards. Without them it passed 3 of 3.
 
-It is unchanged, and needs cores of its own, which CI gives it.
+**That was a wrong guess.** It failed again in CI, on cores of its own. An independent tester then had it fail 5 of 5 beside one busy process, with 35 to 242 a second, and found a bug of the product.
+A swamped process failed only cheap calls at its door. Each excess transaction therefore began, found its route and made a waiter before its window shed it, and that alone took the cores.
+
+**Fix.** The door fails any new call of a client. While a backlog is being shed, those refusals count as its growth, so that it does not seem to have ended. The test is unchanged.
+Beside one busy process it passed twice, with 595 and 365 a second, on cores that builds also used.
+
+**Tests.** That one, and `TestBacklogGoesOnBeingShedWhileTheDoorFailsItsExcess`.
+
+**Cost.** A program that starts transactions without any bound, faster than its cores run them, now has some fail with `overloaded` before they begin. Every call pays one more atomic add.

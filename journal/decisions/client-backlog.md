@@ -53,7 +53,7 @@ waiters whenever it shrinks the stack of one, so `runtime.adjustsudogs` took hal
 
 Telling them by their rate alone was not enough. Four handles that share the nodes' cores then kept 800 prompt transactions a second, against 3,100 before. So the share of reads counts too.
 
-Nor does the door fail dear calls, since their windows would take the backlog for ended. That was reasoned, and no gain from it showed.
+At first the door failed no dear calls, since their windows would take the backlog for ended. That was reasoned, and [wrong](../bugs/1602-tests-on-a-starved-machine.md).
 
 ## A short queue
 

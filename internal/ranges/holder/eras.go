@@ -166,7 +166,7 @@ func (h *core) checkTime(use command.Use, ts hlc.Timestamp, of *wire.Span, bare 
 		return txn.Conflict(of.Start)
 	}
 	// It names no window, so that nobody takes it for a feed that is only behind (F6).
-	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: %s%s", showTime(ts), explain(era), remedy(use, era.Cause))
+	return api.Errorf(api.Code_NOT_COVERED, "the time %s is not covered: %s%s", showTime(ts), explain(era), remedy(use, era))
 }
 
 // aloneSince returns the time from which no other cluster gives times for the range's keys. An operator's word covers no later takeover.
@@ -211,9 +211,9 @@ func explain(era command.Era) string {
 	case command.BesideAnother:
 		return "this cluster has taken these keys over from another, and a bare time does not say which of them gave it: "
 	case command.WhileEmpty:
-		return fmt.Sprintf("this cluster was empty until it became a standby, and may have been read so. Name a time that it has applied, such as %d, or ", era.From-1)
+		return "this cluster was empty until it became a standby, and may have been read so: "
 	case command.GivenUp:
-		return fmt.Sprintf("this cluster gave up its own writes of that time when it rejoined a backup. Name a time that it has applied, such as %d, or ", era.From-1)
+		return "this cluster gave up its own writes of that time when it rejoined a backup: "
 	case command.LeftWithPrimary:
 		return "this cluster took over as of " + showTime(era.From-1) + ", and lacks what its primary wrote from then until " + until +
 			". If that was nothing, as in a planned switch, name the time of the takeover; otherwise "
@@ -222,8 +222,10 @@ func explain(era command.Era) string {
 	}
 }
 
-// remedy says what to do about a time that is refused for a use.
-func remedy(use command.Use, cause command.Cause) string {
+// remedy says what to do about a time that is refused for a use. Only a read may just name another. Whoever goes on from
+// the time has what it saw then, and would keep that.
+func remedy(use command.Use, era command.Era) string {
+	cause := era.Cause
 	var risk string
 	if cause == command.BeforeRun || cause == command.BesideAnother {
 		risk = ", or take that risk with --unproven (in the clients and the API, unproven)"
@@ -233,6 +235,9 @@ func remedy(use command.Use, cause command.Cause) string {
 	}
 	switch use {
 	case command.ReadAt, command.ShowAt, command.ScanOn, command.ScanAnew, command.ReadOn, command.FollowTo:
+		if cause == command.WhileEmpty || cause == command.GivenUp {
+			return fmt.Sprintf("name a time that it has applied, such as %d, or read again at a later time", era.From-1)
+		}
 		return "read again at a later time"
 	case command.ImportOn:
 		return "make the input again from a new snapshot" + risk

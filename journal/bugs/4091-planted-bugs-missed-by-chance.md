@@ -1,0 +1,10 @@
+# 4091. Two planted bugs were missed by chance
+
+**Found by** runs of CI, once each.
+
+| Planted bug | Why its test could pass | Its test now |
+|---|---|---|
+| X10, a run after a conflict takes no locks | By reading: a replay locks the keys too, so the bug showed only if that run also lost | `TestRunAfterAConflictLocksWhatItReads` has no replays, and gives each run a rival. It caught the bug in 50 runs of 50 |
+| I3, a reader that is behind a commit fills the cache | By reading: a merge could take the released run before the next read | `TestViewPassesOverNoRunWhoseReleaseHasBegun` pins its views first. 30 of 30 |
+
+Both earlier tests stay as they were.
