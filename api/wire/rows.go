@@ -27,19 +27,23 @@ func BatchRows(frame []byte) (rows, otherBytes int) {
 
 // Fields returns how many fields an encoded message has, up to any damage. A list has one for each item.
 func Fields(message []byte) int {
-	fields, _ := nesting(nil).count(message)
-	return fields
+	count := 0
+	for range fields(message) {
+		count++
+	}
+	return count
 }
 
 func (path nesting) count(message []byte) (rows, size int) {
+	if path == nil {
+		return CountRows(message, (*Txn)(nil).ProtoReflect().Descriptor()), len(message)
+	}
 	for len(message) > 0 {
 		number, kind, n := protowire.ConsumeField(message)
 		if n < 0 {
 			break
 		}
-		if path == nil {
-			rows, size = rows+1, size+n
-		} else if inner, ok := path[number]; ok && kind == protowire.BytesType {
+		if inner, ok := path[number]; ok && kind == protowire.BytesType {
 			_, _, tag := protowire.ConsumeTag(message)
 			value, _ := protowire.ConsumeBytes(message[tag:])
 			moreRows, moreSize := inner.count(value)

@@ -316,3 +316,18 @@ gives way for more than 50 ms.
 
 Only the holder's disk was checked, so a follower went on filling until it stopped. A holder now refuses
 writes if any live replica's disk is nearly full.
+
+## Extensions
+
+Some work learns only after its admission what more it needs: a commit its index entries (bug 4041), and a large request its pages (bug 4045). Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Take everything at once | The node that admits a commit may not know the indexes, which only the range's holder does. A message's calls are not known until it has been read |
+| Give everything back, and wait for the sum | The request is in memory by then, so it would wait uncharged |
+| Charge the rest without waiting | Three commits that fit the budget become nine times its size |
+| Refuse if the rest does not fit at once | The sender would send megabytes again and again, and a large commit would never find the room free |
+| Wait in the class *finishing* | Routers' frames hold its bytes while they wait for rows, which these requests hold: the same circle, only rarer |
+| **Wait only for other extensions** | Work that has one waits for no budget, so each wait ends. It is charged to the budget too, which holds back new work |
+
+So a request does keep its admission while it waits, but for nothing that others' admissions hold. That is the rule which the turns of large transactions already follow.

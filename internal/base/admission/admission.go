@@ -24,8 +24,9 @@ type Controller struct {
 	Spare   Spare
 	garbage garbage
 	grantor
-	limit Cost
-	load  atomic.Uint64 // the bits of a float64
+	limit      Cost
+	extensions extensions
+	load       atomic.Uint64 // the bits of a float64
 
 	mu     sync.Mutex
 	budget budget
@@ -37,6 +38,7 @@ func NewController(limit Cost) *Controller {
 	c.garbage.behind, c.Callers.loaded = collectorBehind, c.Loaded
 	c.Spare.idle, c.Callers.idle = cores.Idle, cores.Idle
 	c.budget.limit, c.setLoad = c.limit, c.noteLoad
+	c.extensions = newExtensions(c.limit)
 	c.regulator = newRegulator(min(burstPerCore*int64(min(runtime.NumCPU(), cores.Available())), c.limit.Calls/2))
 	c.publish()
 	return c

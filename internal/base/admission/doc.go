@@ -9,7 +9,7 @@
 //
 // Work that holds budget must not wait for more of the same class, on this node or through another, since
 // all of the class's share may be held by work that does the same. It takes all it needs at once, or uses Charge.
-// But it may go on from calls to just bytes, and from those to just rows.
+// But it may go on from calls to just bytes, from those to just rows, and from any of them to one [Extension].
 //
 // # Rules of admission
 //
@@ -21,6 +21,7 @@
 //   - A4: A request is sent again only if its node is silent or its lease has moved. One that is only slow may be
 //     hedged, within credit and, unless a follower has spoken since its node stalled, a budget that only helpful hedges
 //     fill.
+//   - A5: Work that holds bytes or rows never queues behind work that waits for those.
 //
 // Senders (A1, A4). A router is the part of a client or a node that sends requests to holders. In a client that is
 // short of CPU, it sends costly work only as fast as its process runs it. The rest waits, or fails, in the router.

@@ -14,7 +14,7 @@ func ReadLookup(r io.Reader, admit func(rows int) error) (*api.LookupRequest, er
 		rows, bytes = txnSize(&api.TxnRequest{Writes: req.Pending})
 		return rows + len(req.Equals), bytes
 	}
-	req, err := readAdmitted(r, []string{"pending"}, readLookupPiece, size, admit)
+	req, err := readAdmitted(r, []string{"equals", "pending"}, readLookupPiece, size, admit)
 	if err == nil && req.Index == "" {
 		return nil, invalid(`the field "index" is missing`)
 	}

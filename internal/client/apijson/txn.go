@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 )
 
 type rowFields struct {
@@ -109,7 +110,10 @@ func txnSize(t *api.TxnRequest) (rows, n int) {
 	for _, s := range t.ReadSpans {
 		n += len(s.From) + len(s.To)
 	}
-	return len(t.Conditions) + len(t.Writes) + len(t.Gets) + len(t.ReadKeys) + len(t.ReadSpans), n
+	for _, text := range t.ReadLookups {
+		rows += wire.CountLookupRead(text)
+	}
+	return rows + len(t.Conditions) + len(t.Writes) + len(t.Gets) + len(t.ReadKeys) + len(t.ReadSpans), n
 }
 
 func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {

@@ -90,9 +90,8 @@ func (db *DB) forTxn(ctx context.Context, q *wire.IndexQuery, page *wire.IndexPa
 	if err != nil {
 		return nil, err
 	}
-	packed, err := (&wire.Txn{ReadTimestamp: page.Timestamp, Reads: reads}).MarshalVT()
 	resp := publicPage(rowsOf(found), page.Resume)
-	resp.Read = opaque.EncodeToString(packed)
+	resp.Read, err = wire.EncodeLookupRead(page.Timestamp, reads)
 	return resp, err
 }
 
@@ -106,8 +105,8 @@ func rowsOf(found []foundRow) (rows []*wire.Row) {
 // addLookups takes the reads that forTxn gave. The text is the caller's to change, so each read is checked as if it had been named.
 func (db *DB) addLookups(ctx context.Context, txn *wire.Txn, reads []string) error {
 	for _, text := range reads {
-		var page wire.Txn
-		if packed, err := opaque.DecodeString(text); err != nil || page.UnmarshalVT(packed) != nil || page.ReadTimestamp == 0 {
+		page := wire.DecodeLookupRead(text)
+		if page == nil {
 			return errBadRead
 		}
 		if page.ReadTimestamp < txn.ReadTimestamp {

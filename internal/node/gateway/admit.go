@@ -42,6 +42,10 @@ func (s *service) admit(call func() error) error {
 type holding struct {
 	*service
 	held [admission.Classes]admission.Cost
+	// within says that it is part of a request which holds bytes or rows. It must not wait in the budget's queues, and nor must one
+	// that holds those itself, so its pages are an extension (A5).
+	within    bool
+	extension admission.Extension
 	// body is set if that is what the bytes are held for.
 	body *steadyBody
 	// room, unless nil, is what its answer has of its connection's account. Whoever sends the answer releases that.
@@ -76,6 +80,13 @@ func (h *holding) release() {
 		}
 	}
 	clear(h.held[:])
+	h.extension.Release()
+	h.extension = admission.Extension{}
+}
+
+// holdsMemory reports whether the request has bytes or rows of the budget.
+func (h *holding) holdsMemory() bool {
+	return h.within || h.held != [admission.Classes]admission.Cost{}
 }
 
 // takeBytes waits until the node has room for a request that has yet to be read.
@@ -133,6 +144,9 @@ func (h *holding) takeRows(ctx context.Context, rows int) error {
 // budget's bytes, so that the largest request need not wait for all other work to end.
 func (h *holding) take(ctx context.Context, class admission.Class, cost admission.Cost, unread int) error {
 	cost.Bytes = min(cost.Bytes, h.budget.Limit().Bytes/2)
+	if cost.Bytes > 0 && h.holdsMemory() {
+		return h.extend(ctx, cost)
+	}
 	if !h.budget.TryAcquire(class, cost) {
 		start := account.Of(ctx).Hold(account.Call)
 		defer start.Release()
@@ -146,6 +160,19 @@ func (h *holding) take(ctx context.Context, class admission.Class, cost admissio
 		}
 	}
 	h.held[class] = h.held[class].Plus(cost)
+	h.budget.AwaitCollector(cost)
+	return nil
+}
+
+// extend takes the room of a page for a request that has been admitted. It replaces that of an earlier page.
+func (h *holding) extend(ctx context.Context, cost admission.Cost) (err error) {
+	h.extension.Release()
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	h.extension, err = h.budget.Extend(ctx, cost)
+	if err != nil {
+		return errOverloaded
+	}
 	h.budget.AwaitCollector(cost)
 	return nil
 }
@@ -205,8 +232,7 @@ func (h *holding) receive(ctx context.Context, into proto.Message) error {
 	if err != nil {
 		return err
 	}
-	const otherFields = 3 // a transaction's ID, read timestamp and lock owner
-	if err := h.takeRows(ctx, wire.Fields(data)-otherFields); err != nil {
+	if err := h.takeRows(ctx, wire.CountRows(data, into.ProtoReflect().Descriptor())); err != nil {
 		return err
 	}
 	if err := proto.Unmarshal(data, into); err != nil {

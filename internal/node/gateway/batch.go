@@ -210,7 +210,7 @@ func (b *batchStream) start(call *api.Call, m *message, wait time.Duration) {
 		ctx, cancel := context.WithTimeout(timedCall(b.ctx, call), timeoutOf(call))
 		defer cancel()
 		sitOut(ctx, wait) // If ctx has ended, the call fails with that.
-		h := holding{service: b.service}
+		h := holding{service: b.service, within: m.large}
 		if call.Wait != nil { // It may last for a minute, so it does not keep its message's budget.
 			m.done()
 		}

@@ -18,6 +18,8 @@ import (
 type message struct {
 	holding
 	users atomic.Int32
+	// large says that it holds bytes, and perhaps rows, for as long as any of its calls runs.
+	large bool
 	// refused says why some calls were not decoded. Those have only what skim keeps.
 	refused map[*api.Call]error
 }
@@ -34,6 +36,7 @@ func (m *message) receive(ctx context.Context, request rpc.Unread) ([]*api.Call,
 	if refusal := m.takeRequest(ctx, request); refusal != nil {
 		return m.refuse(&unreadReader{ctx, request}, request.Size, refusal)
 	}
+	m.large = m.holdsMemory()
 	data, err := m.read(ctx, request)
 	switch {
 	case err != nil:
@@ -51,7 +54,6 @@ func (m *message) decodeLarge(ctx context.Context, data []byte) (calls []*api.Ca
 		data    []byte
 		refusal error
 	}
-	const otherFields = 3 // as for a KV call
 	var each []encodedCall
 	allRows := 0
 	for len(data) > 0 {
@@ -59,14 +61,14 @@ func (m *message) decodeLarge(ctx context.Context, data []byte) (calls []*api.Ca
 		if size < 0 {
 			return nil, notCalls(protowire.ParseError(size))
 		}
-		rows := rowsIn(data[:size], 2)
-		refusal := m.checkRows(rows - otherFields)
+		rows := wire.CountRows(data[:size], (*api.Calls)(nil).ProtoReflect().Descriptor()) - 1 // The call itself is no row.
+		refusal := m.checkRows(rows)
 		if refusal == nil {
-			allRows += rows
+			allRows += max(rows, 0)
 		}
 		each, data = append(each, encodedCall{data[:size], refusal}), data[size:]
 	}
-	noRoom := m.takeRows(ctx, allRows-otherFields)
+	noRoom := m.takeRows(ctx, allRows)
 	for _, call := range each {
 		var one []*api.Call
 		if refusal := cmp.Or(call.refusal, noRoom); refusal != nil {
@@ -92,26 +94,6 @@ func decodeCalls(data []byte) ([]*api.Call, error) {
 
 func notCalls(err error) error {
 	return api.Errorf(api.Code_INVALID, "the calls are not valid: %v", err)
-}
-
-// rowsIn counts the fields of the messages that lie some levels down in an encoded one.
-func rowsIn(encoded []byte, depth int) (rows int) {
-	if depth == 0 {
-		return wire.Fields(encoded)
-	}
-	for len(encoded) > 0 {
-		_, kind, size := protowire.ConsumeField(encoded)
-		if size < 0 {
-			break
-		}
-		if kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(encoded)
-			inner, _ := protowire.ConsumeBytes(encoded[tag:])
-			rows += rowsIn(inner, depth-1)
-		}
-		encoded = encoded[size:]
-	}
-	return rows
 }
 
 func (m *message) refuse(encoded io.Reader, size int, refusal error) ([]*api.Call, error) {

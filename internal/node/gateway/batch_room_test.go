@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/node/server"
 	"github.com/tallowmere/waybill/internal/node/server/servertest"
@@ -51,4 +53,19 @@ func TestTransactionTakesRoomForWhatItHolds(t *testing.T) {
 	}
 	require.Equal(t, api.Code_INVALID, refusal.Code)
 	require.Contains(t, refusal.Message, "this node's memory")
+}
+
+// Bug 4031.
+func TestRowsAreCountedWhereverTheyLie(t *testing.T) {
+	b := openSmallNode(t)
+	const rows = 30_000
+	read, err := wire.EncodeLookupRead(1, slices.Repeat([]*wire.Span{{Start: []byte("uk")}}, rows))
+	require.NoError(t, err)
+	for name, call := range map[string]*api.Call{
+		"pending writes": {Step: &api.Step{ReadOnly: true, Lookup: &api.LookupRequest{Pending: slices.Repeat(put("", nil), rows)}}},
+		"values":         {Step: &api.Step{ReadOnly: true, Lookup: &api.LookupRequest{Equals: make([]string, rows)}}},
+		"lookups' reads": {Txn: &api.TxnRequest{ReadTimestamp: 1, ReadLookups: []string{read}}},
+	} {
+		require.Contains(t, b.all(call)[0].Error.GetMessage(), "that this node's memory allows", name)
+	}
 }

@@ -151,7 +151,7 @@ func (t *transaction) run(tx *kv.Tx) error {
 		if err := t.awaitStep(tx); err != nil {
 			return err
 		}
-		s, h := t.current.call.Step, &holding{service: t.service}
+		s, h := t.current.call.Step, &holding{service: t.service, within: t.current.message.large}
 		answer, err := t.apply(tx, s, h)
 		if err != nil || s.Commit {
 			h.release()

@@ -47,21 +47,28 @@ func (h *holding) admitBody(w http.ResponseWriter, r *http.Request, most int64) 
 }
 
 // readRows decodes a request once there is room for its rows. A large body has room for one piece by its bytes.
-// A small one has none, so it is taken to have a row for each comma.
+// A small one has none, so it is first taken to have a row for each comma.
 func readRows[T proto.Message](h *holding, r *http.Request, decode func(io.Reader, func(rows int) error) (T, error)) (none T, _ error) {
 	read := func(body io.Reader, admit func(rows int) error) (T, error) {
 		req, err := decode(body, admit)
 		return inRemit(h, r, req, err)
 	}
 	head, _ := io.ReadAll(io.LimitReader(r.Body, smallBytes+1)) // an error comes again
-	body := io.MultiReader(bytes.NewReader(head), r.Body)
 	if len(head) > smallBytes {
-		return read(body, func(rows int) error { return h.takeRows(r.Context(), rows) })
+		return read(io.MultiReader(bytes.NewReader(head), r.Body), func(rows int) error { return h.takeRows(r.Context(), rows) })
 	}
-	if err := h.takeRows(r.Context(), bytes.Count(head, []byte(","))); err != nil {
-		return none, err
+	for taken := bytes.Count(head, []byte(",")); ; {
+		if err := h.takeRows(r.Context(), taken); err != nil {
+			return none, err
+		}
+		found := 0
+		req, err := read(io.MultiReader(bytes.NewReader(head), r.Body), func(rows int) error { found = rows; return nil })
+		if err != nil || found <= taken || h.budget.RowsCost(found).Rows == 0 {
+			return req, err
+		}
+		h.release() // What lookups have read has no commas. The request waits for all its rows at once, undecoded.
+		taken = found
 	}
-	return read(body, func(int) error { return nil })
 }
 
 // readBrief decodes a request that has no lists, and gives back its room, since a stream may go on for ever.

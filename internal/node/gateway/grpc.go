@@ -202,7 +202,7 @@ func (s *service) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 
 func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse, error) {
 	return bounded(markUnnamed(ctx, req.Stamp, req.ReadTimestamp), h.service, func(ctx context.Context) (*api.LockResponse, error) {
-		pages := holding{service: h.service}
+		pages := holding{service: h.service, within: h.holdsMemory()}
 		defer pages.release()
 		if req.Scan != nil {
 			if err := h.answerRoom(ctx).Wait(ctx, pagesBytes); err != nil {

@@ -6,12 +6,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/network/account"
 )
@@ -87,5 +89,64 @@ func TestUnreadAnswerGivesUpItsRequestsRoom(t *testing.T) {
 			require.Zero(t, budget.Usage())
 			require.Greater(t, book.Usage()[account.Client].Bytes, int64(len(keys)*4000))
 		})
+	}
+}
+
+// Bug 4031: the text has no commas, and its body is small.
+func TestLookupsReadIsNotDecodedUntilThereIsRoom(t *testing.T) {
+	budget := admission.NewController(admission.Cost{})
+	handler, _, _ := startWithRows(t, 1, budget)
+	full := admission.Cost{Rows: budget.Limit().Rows}
+	for _, rows := range []int{1000, 100_000} {
+		read, err := wire.EncodeLookupRead(1, slices.Repeat([]*wire.Span{{}}, rows))
+		require.NoError(t, err)
+		budget.Charge(admission.Finishing, full)
+		w, served := httptest.NewRecorder(), make(chan struct{})
+		go func() {
+			defer close(served)
+			handler.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/txn", strings.NewReader(`{"read_timestamp":"1","reads":[{"lookup":"`+read+`"}]}`)))
+		}()
+		require.Eventually(t, func() bool { return budget.Usage()[admission.Finishing].Waiting == 1 }, 20*time.Second, time.Millisecond, rows)
+		budget.Release(admission.Finishing, full)
+		<-served
+		require.Equal(t, http.StatusBadRequest, w.Code)
+	}
+}
+
+// firstRead calls a function before its first read.
+type firstRead struct {
+	io.Reader
+	before func()
+}
+
+func (r *firstRead) Read(p []byte) (int, error) {
+	if before := r.before; before != nil {
+		r.before = nil
+		before()
+	}
+	return r.Reader.Read(p)
+}
+
+// A5, bug 4045: while each request holds the room of its body, other work queues for all of the budget.
+func TestRequestThatHoldsRoomDoesNotQueueForItsPage(t *testing.T) {
+	budget := admission.NewController(admission.Cost{})
+	handler, _, _ := startWithRows(t, 1, budget)
+	value, keys := strings.Repeat("v", 100<<10), strings.Repeat(`{"key":"0000"},`, 5000)
+	for path, body := range map[string]string{
+		"/v1/lookup": `{"index":"none","for_txn":true,"pending":[{"put":{"key":"a","value":"` + value + `"}}]}`,
+		"/v1/lock":   `{"owner":{"id":"1","since":"-1s"},"scan":{},"read_timestamp":"-0s","reads":[` + keys + `{"key":"a"}]}`,
+	} {
+		all, admitted := admission.Cost{Bytes: budget.Limit().Bytes}, make(chan struct{})
+		req := httptest.NewRequest(http.MethodPost, path, &firstRead{strings.NewReader(body), func() {
+			budget.Enqueue(admission.New, all, func() { close(admitted) })
+		}})
+		req.ContentLength = int64(len(body))
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, req)
+		require.NotContains(t, w.Body.String(), "overloaded", path)
+		require.NotEqual(t, http.StatusBadRequest, w.Code, w.Body.String())
+		<-admitted
+		budget.Release(admission.New, all)
+		require.Zero(t, budget.Usage())
 	}
 }

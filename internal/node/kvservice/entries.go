@@ -1,13 +1,19 @@
 package kvservice
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/indexing"
 )
@@ -39,6 +45,73 @@ func (l *Indexes) replace(id uint64, with ...*wire.Index) {
 	l.known.Store(&known)
 }
 
+// entriesPatience is how long a commit with no timeout waits for the room of its entries. Its sender then sends it again.
+const entriesPatience = 10 * time.Second
+
+// commitInRoom starts a commit once the node has room for its entries, which it was not admitted with: they may be eight times its rows.
+func (s *Server) commitInRoom(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
+	indexes := s.Indexes.Known()
+	cost := s.admission.RowsCost(weighEntries(req, indexes))
+	if cost.Rows == 0 {
+		s.commit(req, indexes, admission.Extension{}, waited, to, done)
+		return
+	}
+	arrived := s.mono()
+	patience := entriesPatience
+	if req.TimeoutMs != 0 {
+		// A commit that began with less than half its time would often end with its outcome unknown.
+		patience = (time.Duration(req.TimeoutMs)*time.Millisecond - waited) / 2
+	}
+	wait := func(ctx context.Context) {
+		if s.sentOnBare(req, waited, done) {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		room, err := s.admission.Extend(ctx, cost)
+		if err != nil {
+			done(wire.Failure(errNoTurn))
+			return
+		}
+		s.admission.AwaitCollector(cost)
+		waited += s.mono() - arrived
+		if s.sentOnBare(req, waited, done) {
+			room.Release()
+			return
+		}
+		s.commit(req, indexes, room, waited, s.store.Submit, done)
+	}
+	if !s.tasks.Go(wait) {
+		done(wire.Failure(errNotServing))
+	}
+}
+
+// sentOnBare gives a commit to the store without entries if another node holds its range, since the store will only redirect it.
+// Should the lease come here first, the holder asks for the entries.
+func (s *Server) sentOnBare(req *wire.Request, waited time.Duration, done func(*wire.Response)) bool {
+	if s.store.Lookup(req.Key, false).GetHolder() == s.node.Self {
+		return false
+	}
+	s.commit(req, nil, admission.Extension{}, waited, s.store.Submit, done)
+	return true
+}
+
+// weighEntries returns the most rows that a commit's entries can count as, before they are made. A long one counts as several.
+func weighEntries(req *wire.Request, indexes []*wire.Index) int {
+	if req.Recovers() {
+		return 0
+	}
+	count, size := 0, 0
+	for _, x := range indexes {
+		for _, w := range req.Commit.Txn.Writes {
+			if w.Kind == wire.Write_PUT && x.Covers(w.Key) {
+				count, size = count+1, size+len(w.Key)+min(len(w.Value), indexing.MaxFieldBytes)
+			}
+		}
+	}
+	return max(count, size/bytesPerRow)
+}
+
 // withEntries returns a commit that also puts its rows' entries. It leaves out an index that some row cannot be put in, and says
 // why. That commit is still sent, since it may be the repeat of one from before the index, and must then get its outcome (X4).
 func withEntries(req *wire.Request, indexes []*wire.Index) (_ *wire.Request, unfit map[uint64]error) {
@@ -62,24 +135,46 @@ func withEntries(req *wire.Request, indexes []*wire.Index) (_ *wire.Request, unf
 	if len(listed) == 0 {
 		return req, unfit
 	}
-	req = req.CloneVT() // Its sender may send it again.
-	req.Commit.Txn.Writes, req.Commit.Txn.Indexes = append(req.Commit.Txn.Writes, entries...), listed
+	// Each range that gets a part would otherwise sort it, once to check it and once to plan it.
+	slices.SortFunc(entries, func(a, b *wire.Write) int { return bytes.Compare(a.Key, b.Key) })
+	req = copyOf(req) // Its sender may send it again.
+	req.Commit.Txn.Writes, req.Commit.Txn.Indexes = slices.Concat(req.Commit.Txn.Writes, entries), listed
 	return req, unfit
+}
+
+// copyOf returns a commit whose transaction's fields may be replaced. A large one shares its rows with the original.
+func copyOf(req *wire.Request) *wire.Request {
+	if req.Commit.Txn.Small() {
+		return req.CloneVT()
+	}
+	req = shallowCopy(req)
+	req.Commit = shallowCopy(req.Commit)
+	req.Commit.Txn = shallowCopy(req.Commit.Txn)
+	return req
+}
+
+func shallowCopy[T proto.Message](of T) T {
+	copied := of.ProtoReflect().New()
+	of.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.Set(field, value)
+		return true
+	})
+	return copied.Interface().(T)
 }
 
 // appendEntries also reports whether any put lies under the index's prefix. Entries have limits of their own, equal to a transaction's.
 func appendEntries(entries []*wire.Write, x *wire.Index, writes []*wire.Write) (_ []*wire.Write, needed bool, _ error) {
+	var scratch [256]byte
 	for _, w := range writes {
 		if w.Kind != wire.Write_PUT || !x.Covers(w.Key) {
 			continue
 		}
-		const typicalFields = 48
-		entry, err := indexing.Append(make([]byte, 0, len(w.Key)+typicalFields), x, w.Key, w.Value)
+		entry, err := indexing.Append(scratch[:0], x, w.Key, w.Value)
 		if needed = true; err != nil {
 			return nil, true, err
 		}
 		if len(entry) > 0 {
-			entries = append(entries, &wire.Write{Key: entry})
+			entries = append(entries, &wire.Write{Key: bytes.Clone(entry)})
 		}
 	}
 	if all := (&wire.Txn{Writes: entries}); needed && (all.Bytes() > api.MaxTxnBytes || all.Rows() > api.MaxTxnRows) {

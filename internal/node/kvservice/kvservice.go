@@ -232,7 +232,7 @@ func (s *Server) dispatch(req *wire.Request, waited time.Duration, to submitter,
 		probeAbandoned.Hit()
 		done(&wire.Response{Error: errExpired})
 	case req.Commit != nil && req.Commit.Attempt == nil:
-		s.commit(req, waited, to, done)
+		s.commitInRoom(req, waited, to, done)
 	case req.Settle.GetBarOrphan() && s.coordinator.Stalled(req.Settle.Attempt):
 		probeStalled.Hit()
 		req = req.CloneVT()
@@ -271,12 +271,14 @@ func turnDown(req *wire.Request, refusal error, to submitter, done func(*wire.Re
 // that one idle. Only once the node has fewCommits does it count, which bounds those queues.
 const fewCommits = 1024
 
-func (s *Server) commit(req *wire.Request, waited time.Duration, to submitter, done func(*wire.Response)) {
+// commit is given room for the entries of these indexes.
+func (s *Server) commit(req *wire.Request, indexes []*wire.Index, room admission.Extension, waited time.Duration, to submitter, done func(*wire.Response)) {
 	began := s.mono()
 	entry := s.admission.Enter(admission.Commits)
 	s.commits.Add(1)
-	sent, unfit := withEntries(req, s.Indexes.Known())
+	sent, unfit := withEntries(req, indexes)
 	finish := func(resp *wire.Response) {
+		room.Release()
 		took := s.mono() - began
 		if s.commits.Add(-1) < fewCommits {
 			took = min(took, waited+took-time.Duration(resp.QueuedUs)*time.Microsecond)

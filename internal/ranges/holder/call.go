@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -21,6 +22,8 @@ type Call struct {
 	// Began is the monotonic time of its first try, and Patience how long it may be parked from then on.
 	Began, Patience time.Duration
 
+	// plan is kept for the next try if it took long to make. See planOf.
+	plan *txn.Plan
 	// party is the call's standing among the range's transactions.
 	party txn.Party
 	place txn.Waiter
@@ -67,6 +70,20 @@ type Host interface {
 	Resume(*Call)
 	// HandOn sends back a call that failed because the store is damaged, if another replica is about to serve it.
 	HandOn(*Call, error) bool
+}
+
+// planOf returns the plan of the call's transaction. One that waits is tried many times, and must not sort a million keys for each.
+// A try changes a plan only for its counters, so one with those is made anew.
+func (c *Call) planOf(t *wire.Txn) (*txn.Plan, error) {
+	if c.plan != nil {
+		return c.plan, nil
+	}
+	plan, err := txn.NewPlan(t)
+	isCounter := func(w *wire.Write) bool { return w.Kind == wire.Write_ADD }
+	if err == nil && t != nil && !c.Brief && !t.Small() && !slices.ContainsFunc(t.Writes, isCounter) {
+		c.plan = plan
+	}
+	return plan, err
 }
 
 // leaves returns when the call is to be sent back if it is still parked.

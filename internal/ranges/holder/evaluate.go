@@ -61,7 +61,7 @@ type evaluation struct {
 
 // evaluate runs a commit or prepare, after those that came before it.
 func (h *committer) evaluate(c *Call, t *wire.Txn, run func(*Call, *txn.Plan) verdict) Wait {
-	plan, err := txn.NewPlan(t)
+	plan, err := c.planOf(t)
 	if err != nil {
 		return c.fail(err)
 	}
