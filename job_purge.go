@@ -50,7 +50,7 @@ type PurgeSchedule struct {
 
 	// Last is the latest purge, if there is one. Only [DB.PurgeSchedules] fills it in, as it does Suspended.
 	Last *Job
-	// Suspended says that no purge starts until the schedule is set again, because a recovery may have lost a change to it.
+	// Suspended says that no purge starts until the schedule is set again, because the cluster has since been recovered, or become a standby.
 	Suspended bool
 }
 

@@ -47,6 +47,11 @@ var rejoinBugs = []bug{
 		"./test/sim", besideRestore,
 	},
 	{
+		"S15", "a purge schedule outlives a rejoin",
+		[]edit{{"internal/jobs/importer/schedule.go", "max(lostUntil, became)", "min(lostUntil, became)"}},
+		"./test/sim", "TestPurgeScheduleFromBeforeARejoinDeletesNothing",
+	},
+	{
 		"S15", "a rejoin gives up writes that came after the saving",
 		[]edit{{"internal/jobs/restore/standby_rejoin.go", " || !fence.StillStopped(p, s.rejoin)", ""}},
 		"./test/sim", refusesRejoin,

@@ -94,3 +94,26 @@ func TestRejoinGoesOnBesideARestoreThatTheFenceHoldsUp(t *testing.T) {
 		}
 	})
 }
+
+// The retention may have been changed while the other cluster was the primary.
+func TestPurgeScheduleFromBeforeARejoinDeletesNothing(t *testing.T) {
+	onTwoSites(t, func(a, b stage) {
+		schedule := waybill.PurgeSchedule{Span: waybill.Prefix("session/"), OlderThan: 10 * time.Second, Every: time.Minute}
+		require.NoError(t, a.db.SetPurgeSchedule(a.within(patience), schedule))
+		a.link(waybill.BackupOptions{})
+		b.follow()
+		b.promote(switching)
+		require.NoError(t, b.put("session/kept"))
+		b.linkAt(secondURL)
+		a.rejoin(secondURL)
+		require.Contains(t, strings.Join(a.status().Notes, ""), "are suspended")
+		a.promote(switching)
+		time.Sleep(2 * time.Minute)
+		require.True(t, a.keySet()["session/kept"])
+		a.requireProblem("are suspended")
+
+		require.NoError(t, a.db.SetPurgeSchedule(a.within(patience), schedule))
+		time.Sleep(time.Minute)
+		require.Empty(t, a.keySet())
+	})
+}

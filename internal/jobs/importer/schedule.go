@@ -97,12 +97,12 @@ func (s *Service) ListPurgeSchedules(ctx context.Context, _ *api.ListPurgeSchedu
 	if err != nil || len(all.Schedules) == 0 {
 		return &api.ListPurgeSchedulesResponse{}, err
 	}
-	lostUntil, err := ingest.LostUntil(ctx, s.cfg.DB.Router(), span.Key(schedulesKey()))
+	trustedFrom, err := s.trustedFrom(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, schedule := range all.Schedules {
-		schedule.Suspended = schedule.Since < lostUntil
+		schedule.Suspended = schedule.Since < trustedFrom
 		if schedule.Last == nil {
 			continue
 		}
@@ -118,14 +118,25 @@ func (s *Service) ListPurgeSchedules(ctx context.Context, _ *api.ListPurgeSchedu
 	return &api.ListPurgeSchedulesResponse{Schedules: all.Schedules}, nil
 }
 
+// trustedFrom returns the time before which a schedule may no longer be what the operator wants. A change to it may have been lost, or
+// have been made in another cluster while that was the primary.
+func (s *Service) trustedFrom(ctx context.Context) (hlc.Timestamp, error) {
+	lostUntil, err := ingest.LostUntil(ctx, s.cfg.DB.Router(), span.Key(schedulesKey()))
+	if err != nil || s.cfg.BecameStandby == nil {
+		return lostUntil, err
+	}
+	became, err := s.cfg.BecameStandby(ctx)
+	return max(lostUntil, became), err
+}
+
 // ScheduleProblems returns a sentence for each schedule under which rows have stopped expiring.
 func (s *Service) ScheduleProblems(ctx context.Context) (problems []string, _ error) {
 	list, err := s.ListPurgeSchedules(ctx, nil)
 	for _, schedule := range list.GetSchedules() {
 		switch of := describeKeys(schedule.Keys); {
 		case schedule.Suspended:
-			problems = append(problems, fmt.Sprintf("Scheduled purges of %s are suspended, since a change to their schedule may have been lost, as in a recovery. "+
-				"Run 'waybill purge schedule set' again, or 'waybill purge schedule remove'.", of))
+			problems = append(problems, fmt.Sprintf("Scheduled purges of %s are suspended, since the cluster has been recovered or has become a standby, and may lack a change to their schedule. "+
+				"Run 'waybill purge schedule set' with the age that is wanted now, or 'waybill purge schedule remove'.", of))
 		case schedule.Failure != nil:
 			problems = append(problems, fmt.Sprintf("Scheduled purges of %s are failing: %s. See 'waybill purge schedule list'.", of, schedule.Failure.Message))
 		}

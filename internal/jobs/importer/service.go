@@ -64,6 +64,8 @@ type Config struct {
 	InTurn func(nextRevision uint64) func(context.Context, func(*kv.Tx) (changes bool, err error)) error
 	// Standby, if it is set, reports whether the cluster is a standby, which runs no schedule.
 	Standby func() bool
+	// BecameStandby, if it is set, returns when the cluster last became a standby, or zero.
+	BecameStandby func(context.Context) (uint64, error)
 	// Cluster is the cluster's ID.
 	Cluster uint64
 	// ClusterVersion, if it is set, returns that version. It asks the cluster if the wanted one may have come lately.

@@ -134,7 +134,7 @@ func (f findings) judge() *api.StatusResponse {
 	r.Problems = append(r.Problems, f.mismatches...)
 	f.judgeBackups(r)
 	f.judgeRoom(r)
-	r.Problems = append(r.Problems, f.purges...)
+	f.judgePurges(r)
 	f.judgeStandby(r)
 	f.judgeStop(r)
 	f.judgeJobs(r)

@@ -29,3 +29,12 @@ func (f findings) judgeStandby(r report) {
 			"where it stands with 'waybill standby promote --as-applied'.", s.Problem.Message)
 	}
 }
+
+// judgePurges finds no problem in a standby's schedules, since none is due before its promotion.
+func (f findings) judgePurges(r report) {
+	if f.standby != nil {
+		r.Notes = append(r.Notes, f.purges...)
+	} else {
+		r.Problems = append(r.Problems, f.purges...)
+	}
+}

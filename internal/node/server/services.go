@@ -42,7 +42,7 @@ func (inc *incarnation) startServices(n *Node) {
 		return inc.admin.InTurn(next)
 	}
 	imports := importer.New(importer.Config{
-		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, InTurn: inTurn, Standby: inc.takesNoWrites,
+		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: inc.cfg.Blobs, InTurn: inTurn, Standby: inc.takesNoWrites, BecameStandby: inc.becameStandby,
 		Cluster: inc.identity.Cluster, ClusterVersion: inc.clusterVersion,
 		FS: inc.cfg.FS, Dir: inc.cfg.FS.PathJoin(inc.cfg.Dir, "sort"), Sort: inc.cfg.Limits.Sort,
 		Disk: inc.disk, Fetch: inc.network.Fetch, HeapBytes: inc.cfg.Limits.HeapBytes, PieceBytes: inc.cfg.Limits.PieceBytes,

@@ -21,6 +21,15 @@ func (inc *incarnation) editPolicy(ctx context.Context, edit func(*wire.Policy) 
 // mayBeStandby goes by gossip, so it may be a moment out of date.
 func (inc *incarnation) mayBeStandby() bool { return restore.Following(inc.members.Policy()) }
 
+// becameStandby reads the stored policy, since a purge must not start on old news. A start that was undone does not count.
+func (inc *incarnation) becameStandby(ctx context.Context) (uint64, error) {
+	p, err := policy.Read(ctx, inc.db, inc.members)
+	if named := p.GetStandby(); restore.Following(p) || named.GetPromoted() != 0 {
+		return named.Created, nil
+	}
+	return 0, err
+}
+
 // standby returns nil if the cluster is none.
 func (inc *incarnation) standby(ctx context.Context) (*api.StandbyStatus, error) {
 	status, err := inc.restores.Status(ctx)

@@ -79,7 +79,7 @@ func (a *app) printPurgeSchedules(schedules []waybill.PurgeSchedule) error {
 			}
 		}
 		if s.Suspended {
-			state = "suspended by a recovery: set it again"
+			state = "suspended by a recovery or a change of role: set it again"
 		}
 		if err := t.row(object, showBytes(s.Span.From), showBytes(s.Span.To), s.OlderThan, s.Every, state); err != nil {
 			return err
