@@ -51,6 +51,9 @@ A decoder holds offsets and no bytes. So where a row group's pages do not fit, i
 A node of 1 GiB then reads DuckDB's default row group of 200 random columns (187 MiB) in 12 s, which the limit of 64 MiB had refused. Keeping the pages in a scratch file would read less, but the client has no such place, and a node's may be full.
 Which bytes are read now depends on a node's memory, so an input's checksum is over its rows.
 
+A wrong guess: that staying within the room is enough under `ulimit -d`, which also counts the heap's holes. Rounds of imports with pages of 60 MB took a node of 1 GiB to 1,001 MiB, and one run hung, most likely because its node had ended.
+With large buffers made once at their size, after a collection, it stays at 885 to 911 MiB. The two changes were not tried apart. A page and its compressed form first had half of the heap, and 240 MB of each ended a node of 2 GiB in the fourth round. They now have a quarter. At that limit the node lasted 14 rounds, and reached 1,976 MiB.
+
 The first version passed the library's `Value` through each layer, and took 11.1 s of CPU for 3 million rows of six columns. With a pointer to the levels and bytes it takes 4.1 s, on a busy machine.
 
 ### Values that the format leaves open

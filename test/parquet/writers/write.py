@@ -124,9 +124,9 @@ def by_fastparquet(rng: random.Random, folder: Path) -> list[str]:
         "row_group_offsets": rng.choice([100, 10**6]),
         "has_nulls": rng.choice([True, [name for name in frame if name not in times]]),
     }
-    # It cannot read all its pages of version 2, so the values come from a twin in version 1.
+    # It cannot read all that it writes, so the values come from a twin in version 1 and gzip.
     fastparquet.writer.DATAPAGE_VERSION = 1
-    fastparquet.write(str(folder / FILE), frame, **options)
+    fastparquet.write(str(folder / FILE), frame, **options | {"compression": "GZIP"})
     rows = frame_rows(fastparquet.ParquetFile(str(folder / FILE)).to_pandas())
     fastparquet.writer.DATAPAGE_VERSION = rng.choice([1, 2])
     fastparquet.write(str(folder / FILE), frame, **options)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -15,8 +16,10 @@ import (
 const (
 	// One column's pages may have so many of the room's largest pieces.
 	pagePieces = 4
-	// While a page is decompressed, a row group that runs alone may take so many times the room for parsing.
-	loadingShares = 4
+	// A column's pages with their stored form may take so many times the room for parsing, or leastLoadingBytes on any node.
+	loadingShares, leastLoadingBytes = 2, 128 << 20
+	// A buffer is large for its node if fewer than so many fit the room for parsing.
+	largePieceShare = 4
 	// recordBytes is the room for a row group's present record, and for its batch of rows.
 	recordBytes = 4 * api.MaxValueBytes
 	// aliveRows is how often a reader looks at whether it is still wanted.
@@ -98,7 +101,8 @@ func (g *groupReader) read() error {
 func (g *groupReader) readInRoom(measure bool) error {
 	room := g.in.room
 	plan, err := g.group.Plan(g.leaves, pages.Limits{
-		Kept: room.parseBytes, Column: pagePieces * room.windowBytes, Loading: loadingShares * room.parseBytes, Values: 2 * maxRecordBytes,
+		Kept: room.parseBytes, Column: pagePieces * room.windowBytes, Values: 2 * maxRecordBytes,
+		Loading: max(loadingShares*room.parseBytes, leastLoadingBytes),
 	}, measure)
 	if err != nil {
 		return damage{err}
@@ -108,6 +112,10 @@ func (g *groupReader) readInRoom(measure bool) error {
 		return err
 	}
 	defer release()
+	if !room.own && plan.Piece > room.parseBytes/largePieceShare {
+		// A piece that fits no hole in the heap maps more memory, which `ulimit -d` counts for good. Without garbage, the holes join.
+		runtime.GC()
+	}
 	r := &recordReader{}
 	for i, reader := range plan.Readers() {
 		r.readFrom(g.leaves[i].Number, reader.Next)

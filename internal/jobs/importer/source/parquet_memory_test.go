@@ -98,6 +98,15 @@ func TestColumnsThatTakeTurnsGiveTheSameRows(t *testing.T) {
 	require.Equal(t, want, got)
 }
 
+func TestAPageThatWouldTakeAQuarterOfTheHeapIsRefused(t *testing.T) {
+	file := made{rows: 1, columns: []madeColumn{{element: element("v", format.Int64), data: make([]byte, 65<<20)}}, change: func(f *format.FileMetaData) {
+		f.RowGroups[0].Columns[1].MetaData.Codec = format.Snappy
+	}}.bytes(t)
+	const heap = 512 << 20
+	_, err := readSeeking(NewRoom(heap/8, 0, 0), file, bytes.NewReader(file), keyedByID)
+	require.ErrorContains(t, err, "needs 130 MiB to decompress one column's pages at once, and the limit is 128")
+}
+
 func TestParquetThatWouldExhaustAReaderIsRefused(t *testing.T) {
 	longWords := made{rows: 1}
 	for i := range 20 {

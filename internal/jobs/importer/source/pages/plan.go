@@ -57,16 +57,18 @@ type Limits struct {
 type need struct {
 	// dictionary and page are the largest of each kind. If they are not known apart, both are within total.
 	dictionary, page, total int64
-	// stored is the largest page as it is stored.
+	// stored is the largest compressed page.
 	stored int64
 	// decoder is what outlasts a page that is dropped.
 	decoder int64
 }
 
 // add raises the need to that of a page.
-func (n *need) add(column *Column, p *page) {
+func (n *need) add(column *Column, c *chunk, p *page) {
 	size := int64(p.PlainBytes)
-	n.stored = max(n.stored, int64(p.StoredBytes))
+	if c.Codec != format.Uncompressed {
+		n.stored = max(n.stored, int64(p.StoredBytes))
+	}
 	switch {
 	case p.Type == format.DictionaryPage && column.Type == format.ByteArray:
 		n.dictionary = max(n.dictionary, size+min(4*int64(p.Dictionary.Values), size))
@@ -86,13 +88,15 @@ func (n *need) add(column *Column, p *page) {
 // If their pages fit, each column keeps its present one. If not, the large columns take turns: each loads its page, copies the
 // next values to a window, and drops the page again.
 type Plan struct {
-	// Bytes is all the memory that the readers will take.
-	Bytes int64
+	// Bytes is all the memory that the readers will take, and Piece the largest buffer in it, or zero if the group is small.
+	Bytes, Piece int64
 
 	group   *Group
 	columns []Column
 	limits  Limits
 	needs   []need
+	// largest has the most that any column needs of each kind.
+	largest need
 	// A column that needs more than windowBytes has a window of that size. It is zero if none has.
 	windowBytes int64
 }
@@ -117,7 +121,9 @@ func (g *Group) Plan(columns []Column, limits Limits, measure bool) (*Plan, erro
 			return nil, err
 		}
 	}
-	return p, p.fit()
+	err := p.fit()
+	p.Piece = max(p.largest.dictionary, p.largest.page)
+	return p, err
 }
 
 func (p *Plan) measure() error {
@@ -130,7 +136,7 @@ func (p *Plan) measure() error {
 			if err != nil {
 				return err
 			}
-			p.needs[i].add(&column, next)
+			p.needs[i].add(&column, c, next)
 			at, left = next.end(), left-int64(next.values)
 		}
 	}
@@ -148,6 +154,7 @@ func (p *Plan) fit() error {
 		}
 		p.Bytes += readerBytes + int64(p.readBytes(i))
 	}
+	p.largest = largest
 	switch {
 	case largest.total > p.limits.Column:
 		return overLimit("of one column's pages", largest.total, p.limits.Column)
@@ -176,9 +183,16 @@ func (p *Plan) readBytes(column int) int {
 	return int(max(min(stored, int64(readAheadBytes/len(p.columns))), minReadBytes))
 }
 
-// Readers returns one for each of the plan's columns. One goroutine uses them all.
+// Readers returns one for each of the plan's columns. One goroutine uses them all. Buffers whose sizes were measured are made
+// at once, since one that grows leaves a hole in the heap at each step.
 func (p *Plan) Readers() []*Reader {
 	common := &shared{spareValueBytes: p.limits.Values}
+	if p.Piece > 0 {
+		common.stored = make([]byte, p.largest.stored)
+	}
+	if p.windowBytes > 0 {
+		common.loaded.data = make([]byte, p.largest.page)
+	}
 	readers := make([]*Reader, len(p.columns))
 	for i := range readers {
 		column, file := &p.columns[i], p.group.file
@@ -189,6 +203,8 @@ func (p *Plan) Readers() []*Reader {
 		}
 		if p.windowBytes > 0 && p.needs[i].total > p.windowBytes {
 			readers[i].held, readers[i].window = &common.loaded, make([]byte, 0, p.windowBytes)
+		} else {
+			readers[i].held.data = make([]byte, p.needs[i].page)
 		}
 	}
 	return readers

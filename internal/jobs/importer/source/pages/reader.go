@@ -142,7 +142,7 @@ func (r *Reader) nextPage() error {
 	if err != nil {
 		return err
 	}
-	r.needed.add(r.column, p)
+	r.needed.add(r.column, r.chunk, p)
 	if r.needed.total > r.allowed.total || r.needed.stored > r.allowed.stored {
 		return ErrUnderstated
 	}
