@@ -2,10 +2,14 @@ package waybill
 
 import (
 	"context"
+	"encoding"
 	"encoding/json"
+	"errors"
 	"iter"
 	"math"
+	"reflect"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -16,6 +20,7 @@ import (
 //
 // A value is a string, a number or a bool, or whatever encoding/json turns into one of those, such as a [json.Number].
 // False sorts before true, those before numbers, and those before strings, which go by their bytes.
+// A float64 from 2^53 on stands for several whole numbers, as does a float32 from 2^24 on, so those give [ErrInvalid].
 type Query struct {
 	index          string
 	equals         []any
@@ -70,12 +75,7 @@ func (q Query) run(opts []ScanOption, lookup func(*wire.IndexQuery) iter.Seq2[*w
 		err = api.Errorf(api.Code_INVALID, "a lookup's limit of %d is negative", o.Limit)
 	}
 	encode := func(value any) []byte {
-		if text, ok := value.(string); ok {
-			return []byte(indexing.Quote(text))
-		} else if text, ok := value.([]byte); ok { // As keys and values are, and not in base64.
-			return []byte(indexing.Quote(string(text)))
-		}
-		encoded, failure := json.Marshal(value)
+		encoded, failure := fieldJSON(value)
 		if failure != nil {
 			err = api.Errorf(api.Code_INVALID, "cannot look up %v: %v", value, failure)
 		}
@@ -94,4 +94,23 @@ func (q Query) run(opts []ScanOption, lookup func(*wire.IndexQuery) iter.Seq2[*w
 		return func(yield func(*wire.Row, error) bool) { yield(nil, err) }
 	}
 	return lookup(query)
+}
+
+// fieldJSON fails where JSON would name another value than the caller has.
+func fieldJSON(value any) ([]byte, error) {
+	switch value := value.(type) {
+	case string:
+		return []byte(indexing.Quote(value)), nil
+	case []byte: // As keys and values are, and not in base64.
+		return []byte(indexing.Quote(string(value))), nil
+	case json.Marshaler, encoding.TextMarshaler:
+		return json.Marshal(value)
+	}
+	switch v := reflect.Indirect(reflect.ValueOf(value)); {
+	case v.Kind() == reflect.Float64 && math.Abs(v.Float()) >= 1<<53, v.Kind() == reflect.Float32 && math.Abs(v.Float()) >= 1<<24:
+		return nil, errors.New("a float of that size stands for several whole numbers, so use an integer or a json.Number")
+	case v.Kind() == reflect.String && !utf8.ValidString(v.String()):
+		return []byte(indexing.Quote(v.String())), nil
+	}
+	return json.Marshal(value)
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/base64"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -114,8 +115,9 @@ func EncodeLookupRead(at uint64, reads []*Span) (string, error) {
 }
 
 // CountLookupRead returns the rows that such a text adds to a transaction. It counts as one even if it has none.
+// A checksum and a dot may stand before it.
 func CountLookupRead(text string) int {
-	packed, err := base64.RawURLEncoding.DecodeString(text)
+	packed, err := base64.RawURLEncoding.DecodeString(text[strings.IndexByte(text, '.')+1:])
 	if err != nil {
 		return 1 // It will not be decoded.
 	}

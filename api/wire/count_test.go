@@ -75,6 +75,7 @@ func TestLookupsReadIsCountedAndHasOnlyReads(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 100, CountRows(encoded, request.ProtoReflect().Descriptor()))
 	require.Len(t, DecodeLookupRead(text).Reads, 50)
+	require.Equal(t, 50, CountLookupRead("0a1b2c3d."+text))
 
 	withWrites, err := (&Txn{ReadTimestamp: 7, Writes: []*Write{{}}}).MarshalVT()
 	require.NoError(t, err)

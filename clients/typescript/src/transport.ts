@@ -5,6 +5,7 @@ import { Deadline, longestTimerMs } from "./deadline.js";
 import { type ErrorFields, invalid, isCode, NoAnswer, passes, Unchecked, WaybillError } from "./error.js";
 import { Hedger } from "./hedger.js";
 import { fetchForWaits, type OwnInit } from "./http.js";
+import { lookupText } from "./lookup.js";
 import { type Node, Nodes, patienceIfAlone } from "./nodes.js";
 import { Stamps } from "./stamps.js";
 import { fetchWithCerts } from "./tls.js";
@@ -149,7 +150,7 @@ export class Transport {
   private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: (beating: boolean) => number, manner: Manner = {}): AsyncGenerator<Line> {
     const { idSpace, alone, ofPresent, waits } = manner;
     const { signal, graceMs } = deadline;
-    const body = JSON.stringify(json);
+    const body = path === "/v1/lookup" ? lookupText(json) : JSON.stringify(json);
     deadline.check();
     const stop = new AbortController();
     const cancel = () => stop.abort(timeUp);

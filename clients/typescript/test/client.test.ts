@@ -331,3 +331,12 @@ test("a view reads one snapshot, and cannot write", async () => {
   assert.deepEqual(value, ["before", "before", "before"]);
   await assert.rejects(db.view((tx) => (tx as Transaction).put("view/a", "never")), { code: "invalid" });
 });
+
+// Bug 4025.
+test("a large number is looked up exactly or not at all", async () => {
+  cluster.run("index", "create", "by-code", "--prefix", "box/", "--on", "code");
+  for (const more of [0n, 24n]) await db.put(`box/${more}`, `{"code":${2n ** 60n + more}}`);
+  assert.deepEqual(await keys(db.lookup({ index: "by-code", equals: [2n ** 60n] })), ["box/0"]);
+  assert.deepEqual((await db.update((tx) => keys(tx.lookup({ index: "by-code", atLeast: 2n ** 60n + 1n })))).value, ["box/24"]);
+  await assert.rejects(keys(db.lookup({ index: "by-code", equals: [2 ** 60] })), { code: "invalid" });
+});

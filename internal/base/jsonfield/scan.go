@@ -6,12 +6,12 @@ import (
 )
 
 // These functions check JSON as they pass over it, so that a value is read only once. Each takes the place where something starts,
-// and returns where it ends, or bad. They take and refuse what the standard library does.
+// and returns where it ends, or bad. They take and refuse what the standard library does, but at any depth.
 
 const (
 	bad = -1
-	// maxDepth is the standard library's.
-	maxDepth = 10_000
+	// maxDepth bounds the recursion. What lies deeper is passed in a loop.
+	maxDepth = 100
 )
 
 // at returns zero beyond the text, and for bad.
@@ -31,7 +31,7 @@ func pastSpace(text string, i int) int {
 
 // pastObject shows each of its members to the searches.
 func pastObject(text string, i, depth int, searches []Search) int {
-	if at(text, i) != '{' || depth > maxDepth {
+	if at(text, i) != '{' {
 		return bad
 	}
 	if i = pastSpace(text, i+1); at(text, i) == '}' {
@@ -58,9 +58,6 @@ func pastObject(text string, i, depth int, searches []Search) int {
 }
 
 func pastArray(text string, i, depth int) int {
-	if depth > maxDepth {
-		return bad
-	}
 	if i = pastSpace(text, i+1); at(text, i) == ']' {
 		return i + 1
 	}
@@ -76,7 +73,11 @@ func pastArray(text string, i, depth int) int {
 
 // pastValue takes the depth of what holds the value.
 func pastValue(text string, i, depth int) int {
-	switch at(text, i) {
+	c := at(text, i)
+	if depth >= maxDepth && (c == '{' || c == '[') {
+		return pastDeep(text, i)
+	}
+	switch c {
 	case '"':
 		return pastString(text, i)
 	case '{':
@@ -91,6 +92,46 @@ func pastValue(text string, i, depth int) int {
 		return pastWord(text, i, "null")
 	}
 	return pastNumber(text, i)
+}
+
+// pastDeep passes an object or an array with a byte of memory for each level.
+func pastDeep(text string, i int) int {
+	var closers []byte
+	for i != bad {
+		// A value starts at i.
+		opened := true
+		switch at(text, i) {
+		case '{':
+			closers = append(closers, '}')
+			i++
+		case '[':
+			closers = append(closers, ']')
+			i++
+		default:
+			i, opened = pastValue(text, i, 0), false
+		}
+		for i = pastSpace(text, i); at(text, i) == closers[len(closers)-1]; i = pastSpace(text, i+1) {
+			closers, opened = closers[:len(closers)-1], false
+			if len(closers) == 0 {
+				return i + 1
+			}
+		}
+		if !opened {
+			i = pastMark(text, i, ',')
+		}
+		if closers[len(closers)-1] == '}' {
+			i = pastMark(text, pastSpace(text, pastString(text, i)), ':')
+		}
+	}
+	return bad
+}
+
+// pastMark also passes the space after it.
+func pastMark(text string, i int, mark byte) int {
+	if at(text, i) != mark {
+		return bad
+	}
+	return pastSpace(text, i+1)
 }
 
 func pastWord(text string, i int, word string) int {

@@ -47,15 +47,22 @@ func TestDamagedObjectsAreTakenAndRefusedAsByTheStandardLibrary(t *testing.T) {
 		if requireAsTheLibrary(t, value) {
 			taken++
 		}
+		requireAsTheLibrary(t, []byte(nested(maxDepth, string(value))))
 	}
 	require.InDelta(t, 25_000, taken, 20_000)
 }
 
-func TestOnlyAnObjectOfBoundedDepthIsTaken(t *testing.T) {
-	nested := func(depth int) string {
-		return `{"a":` + strings.Repeat("[", depth-1) + strings.Repeat("]", depth-1) + "}"
-	}
-	for value, want := range map[string]bool{"": false, " ": false, "[]": false, `"a"`: false, "{}": true, "{}{}": false, nested(maxDepth): true, nested(maxDepth + 1): false} {
+func nested(depth int, inner string) string {
+	return `{"a":` + strings.Repeat("[", depth) + inner + strings.Repeat("]", depth) + `,"z":1}`
+}
+
+// Bug 4025.
+func TestOnlyAnObjectIsTakenButAtAnyDepth(t *testing.T) {
+	for value, want := range map[string]bool{"": false, " ": false, "[]": false, `"a"`: false, "{}": true, "{}{}": false} {
 		require.Equal(t, want, requireAsTheLibrary(t, []byte(value)))
 	}
+	searches := []Search{{Path: "z"}}
+	require.True(t, Find([]byte(nested(500_000, "")), searches))
+	require.Equal(t, "1", searches[0].Found.Raw)
+	require.False(t, Find([]byte(nested(500_000, "[")), nil))
 }

@@ -8,3 +8,6 @@ const EntriesApart Feature = V8
 
 // BusyLookups lets the ranges of an index's entries store which of its rows a restore is filling, and refuse lookups meanwhile.
 const BusyLookups Feature = V8
+
+// LookupChecksums lets nodes put a checksum in a lookup's next and read. An earlier node would refuse those when they come back.
+const LookupChecksums Feature = V8

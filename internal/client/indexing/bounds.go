@@ -46,6 +46,9 @@ func extend(key, text []byte) ([]byte, error) {
 	if !json.Valid(text) || !isScalar(value) {
 		return nil, api.Errorf(api.Code_INVALID, "an index has only strings, numbers, true and false, so it cannot look up %.80q", text)
 	}
+	if hasHalf(value.Raw) {
+		return nil, api.Errorf(api.Code_INVALID, "a text with half of a surrogate pair cannot be looked up")
+	}
 	key, err := appendValue(slices.Clip(key), value)
 	if err != nil {
 		return nil, api.Errorf(api.Code_INVALID, "the number %.80s %v", text, err)

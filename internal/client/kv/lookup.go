@@ -112,7 +112,7 @@ func overlay(q *wire.IndexQuery, page *wire.IndexPage, written *writeSet, limit 
 			rows = append(rows, writtenRow(w))
 		}
 	}
-	if found, err = inOrder(page.Index, rows, covered, q.Reverse); len(found) >= limit {
+	if found, err = inOrder(page.Index, q, rows, covered); len(found) >= limit {
 		found, page.Resume = found[:limit], found[limit-1].entry
 		covered = upToEntry(covered, page.Resume, q.Reverse)
 	}
@@ -141,18 +141,18 @@ func upToEntry(s span.Span, entry []byte, reverse bool) span.Span {
 	return span.Span{Start: s.Start, End: span.Next(entry)}
 }
 
-// inOrder returns those of some rows whose entries lie in a span.
-func inOrder(x *wire.Index, rows []*wire.Row, within span.Span, reverse bool) (found []foundRow, _ error) {
+// inOrder returns those of some rows that a query finds among a span of entries.
+func inOrder(x *wire.Index, q *wire.IndexQuery, rows []*wire.Row, within span.Span) (found []foundRow, _ error) {
 	for _, row := range rows {
 		entry, err := indexing.Append(nil, x, row.Key, row.Value)
 		if err != nil {
 			return nil, err
 		}
-		if within.Contains(entry) {
+		if within.Contains(entry) && indexing.Equals(x, len(q.Equals), row.Value, entry) {
 			found = append(found, foundRow{entry, row})
 		}
 	}
-	sortFound(found, reverse)
+	sortFound(found, q.Reverse)
 	return found, nil
 }
 

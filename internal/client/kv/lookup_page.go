@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/probe"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/client/indexing"
@@ -47,6 +48,8 @@ type Indexes interface {
 	Whole(ctx context.Context, name string) (*wire.IndexRecord, error)
 	// Known returns the filled index that Whole last gave for a name, or nil. It may have been dropped since.
 	Known(name string) *wire.IndexRecord
+	// AllHave reports whether the node has heard that its cluster has a feature.
+	AllHave(protocol.Feature) bool
 	// Stale hears of entries that their rows no longer have. It must not block.
 	Stale(index *wire.Index, entries [][]byte)
 }
@@ -102,6 +105,8 @@ type pager struct {
 	rows    span.Set
 	shared  bool
 	entries span.Span
+	// equals is how many fields the lookup has values for.
+	equals  int
 	reverse bool
 	limit   int
 	at      hlc.Timestamp
@@ -133,7 +138,7 @@ func (p *pager) page(ctx context.Context, inTxn bool) (*wire.IndexPage, error) {
 }
 
 func (db *DB) newPager(ctx context.Context, q *wire.IndexQuery, record *wire.IndexRecord) (_ *pager, err error) {
-	p := &pager{DB: db, index: record.Index, rows: span.Set{record.Index.Rows()}, reverse: q.Reverse, limit: cmp.Or(int(q.Limit), math.MaxInt), at: q.Timestamp}
+	p := &pager{DB: db, index: record.Index, rows: span.Set{record.Index.Rows()}, equals: len(q.Equals), reverse: q.Reverse, limit: cmp.Or(int(q.Limit), math.MaxInt), at: q.Timestamp}
 	caller := db.caller(ctx)
 	if err := mayLookUp(caller, p.index, q.InTxn); err != nil {
 		return nil, err
@@ -292,7 +297,7 @@ func (p *pager) eachRow(ctx context.Context, found []*wire.Row, take func(entry 
 		}
 		if row := rowOf(reads[i].Key, resp); !indexing.Has(p.index, row, entries[i]) {
 			stale = append(stale, bytes.Clone(entries[i]))
-		} else if !take(entries[i], row) {
+		} else if indexing.Equals(p.index, p.equals, row.Value, entries[i]) && !take(entries[i], row) {
 			break
 		}
 	}

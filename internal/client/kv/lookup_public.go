@@ -3,7 +3,6 @@ package kv
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"math"
 
 	"github.com/tallowmere/waybill/api"
@@ -15,25 +14,23 @@ import (
 
 // This file has lookups as other programs ask for them.
 
-var (
-	opaque     = base64.RawURLEncoding
-	errBadRead = api.Errorf(api.Code_INVALID, "a lookup's read must be sent back as it came")
-)
+var errBadRead = api.Errorf(api.Code_INVALID, "a lookup's read must be sent back as it came")
 
 func queryOf(req *api.LookupRequest) (*wire.IndexQuery, error) {
 	q := &wire.IndexQuery{Index: req.Index, AtLeast: []byte(req.AtLeast), Below: []byte(req.Below), Reverse: req.Reverse, Limit: req.Limit, Timestamp: req.AsOf}
 	for _, value := range req.Equals {
 		q.Equals = append(q.Equals, []byte(value))
 	}
-	var err error
-	if q.Resume, err = opaque.DecodeString(req.After); err != nil {
-		return nil, api.Errorf(api.Code_INVALID, "%.80q is no place to go on from: send the last page's next as it came", req.After)
+	resume, ok := fromText(scopeOf(q), req.After)
+	if !ok {
+		return nil, api.Errorf(api.Code_INVALID, "after is no place to go on from: send the last page's next as it came, with the same index, values and direction")
 	}
+	q.Resume = resume
 	return q, nil
 }
 
-func publicPage(rows []*wire.Row, resume []byte) *api.LookupResponse {
-	resp := &api.LookupResponse{Next: opaque.EncodeToString(resume)}
+func (db *DB) publicPage(q *wire.IndexQuery, rows []*wire.Row, resume []byte) *api.LookupResponse {
+	resp := &api.LookupResponse{Next: db.toText(scopeOf(q), resume)}
 	for _, row := range rows {
 		resp.Rows = append(resp.Rows, PublicRow(row))
 	}
@@ -61,7 +58,7 @@ func (db *DB) LookupFor(ctx context.Context, req *api.LookupRequest) (*api.Looku
 	if err != nil {
 		return nil, err
 	}
-	resp := publicPage(page.Rows, page.Resume)
+	resp := db.publicPage(q, page.Rows, page.Resume)
 	if req.ForTxn {
 		if resp, err = db.forTxn(ctx, q, page, req.Pending); err != nil {
 			return nil, err
@@ -90,8 +87,9 @@ func (db *DB) forTxn(ctx context.Context, q *wire.IndexQuery, page *wire.IndexPa
 	if err != nil {
 		return nil, err
 	}
-	resp := publicPage(rowsOf(found), page.Resume)
-	resp.Read, err = wire.EncodeLookupRead(page.Timestamp, reads)
+	resp := db.publicPage(q, rowsOf(found), page.Resume)
+	read, err := wire.EncodeLookupRead(page.Timestamp, reads)
+	resp.Read = db.withChecksum(nil, read)
 	return resp, err
 }
 
@@ -105,8 +103,9 @@ func rowsOf(found []foundRow) (rows []*wire.Row) {
 // addLookups takes the reads that forTxn gave. The text is the caller's to change, so each read is checked as if it had been named.
 func (db *DB) addLookups(ctx context.Context, txn *wire.Txn, reads []string) error {
 	for _, text := range reads {
-		page := wire.DecodeLookupRead(text)
-		if page == nil {
+		bare, whole := withoutChecksum(nil, text)
+		page := wire.DecodeLookupRead(bare)
+		if !whole || page == nil {
 			return errBadRead
 		}
 		if page.ReadTimestamp < txn.ReadTimestamp {
@@ -141,5 +140,5 @@ func (tx *Tx) LookupFor(req *api.LookupRequest) (*api.LookupResponse, error) {
 	}
 	l := tx.newLookup(q)
 	found, _, err := l.next()
-	return publicPage(rowsOf(found), l.query.Resume), err
+	return tx.db.publicPage(q, rowsOf(found), l.query.Resume), err
 }

@@ -63,7 +63,8 @@ func (s *sieve) takeTurn(ctx context.Context) (*wire.IndexPage, error) {
 func (s *sieve) sift(rows []*wire.Row) {
 	for _, row := range rows {
 		// A row that cannot be indexed has no entry.
-		if entry, _ := indexing.Append(nil, s.index, row.Key, row.Value); s.entries.Contains(entry) {
+		entry, _ := indexing.Append(nil, s.index, row.Key, row.Value)
+		if s.entries.Contains(entry) && indexing.Equals(s.index, s.equals, row.Value, entry) {
 			// The copy lets go of the rest of the scan's page.
 			s.found = append(s.found, foundRow{entry, row.CloneVT()})
 		}

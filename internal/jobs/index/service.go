@@ -38,6 +38,8 @@ type Config struct {
 	Throttle *pace.Throttle
 	Logger   *slog.Logger
 	Has      func(context.Context, protocol.Feature) (bool, error)
+	// KnownToHave is Has by what the node has heard, and reads nothing.
+	KnownToHave func(protocol.Feature) bool
 	// Held returns the states of the ranges whose leases the node has.
 	Held func() []*command.State
 	// Writers is the list by which the node's commits get their entries.
@@ -224,6 +226,9 @@ func (s *Service) ListIndexes(ctx context.Context, _ *api.ListIndexesRequest) (*
 	}
 	return resp, err
 }
+
+// AllHave implements kv.Indexes.
+func (s *Service) AllHave(f protocol.Feature) bool { return s.KnownToHave(f) }
 
 // Known implements kv.Indexes.
 func (s *Service) Known(name string) *wire.IndexRecord {

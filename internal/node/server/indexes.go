@@ -15,7 +15,7 @@ import (
 func (inc *incarnation) serveIndexes(server grpc.ServiceRegistrar, jobs *job.Manager, throttle *pace.Throttle) *index.Service {
 	indexes := index.New(index.Config{
 		DB: inc.db, Jobs: jobs, Throttle: throttle, Logger: inc.log, Has: inc.has, Held: inc.store.HeldStates, Writers: inc.indexed,
-		Serving: func() error { return inc.may(serving.TakeClients) }, TakesNoWrites: inc.takesNoWrites, Recovered: rewind.Last,
+		Serving: func() error { return inc.may(serving.TakeClients) }, TakesNoWrites: inc.takesNoWrites, Recovered: rewind.Last, KnownToHave: inc.members.Has,
 	})
 	inc.db.Indexes = indexes
 	api.RegisterIndexesServer(server, indexes)

@@ -12,7 +12,7 @@ from waybill._calls import Calls
 from waybill._errors import Code, WaybillError, invalid
 
 Field: TypeAlias = str | int | float | Decimal | bool
-"""False sorts before true, those before numbers, and those before strings."""
+"""False sorts before true, those before numbers, and those before strings. A number from 2^53 on must be no float."""
 
 
 @dataclass(frozen=True)
@@ -28,6 +28,8 @@ class Where:
 def _to_json(value: Field) -> str:
     if not isinstance(value, Field):
         raise invalid(f"an index has only strings, numbers and booleans, so it cannot look up a {type(value).__name__}")
+    if isinstance(value, float) and abs(value) >= 2**53:
+        raise invalid(f"the float {value} stands for several whole numbers, so look up an int or a Decimal")
     return str(value) if isinstance(value, Decimal) else data.to_bytes(json.dumps(value, ensure_ascii=False)).decode()
 
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/panics"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/client/route"
@@ -196,6 +197,9 @@ func (*Store) Whole(context.Context, string) (*wire.IndexRecord, error) { return
 
 // Known knows no index.
 func (*Store) Known(string) *wire.IndexRecord { return nil }
+
+// AllHave is true, since there is no other node.
+func (*Store) AllHave(protocol.Feature) bool { return true }
 
 // Stale is never called.
 func (*Store) Stale(*wire.Index, [][]byte) {}

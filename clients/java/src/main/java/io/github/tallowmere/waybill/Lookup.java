@@ -6,6 +6,7 @@ import waybill.v1.Kv;
 /**
  * The rows that an index finds, such as {@code Lookup.where("by-depot", "Oslo").atLeast(10).limit(5)}. It never changes.
  * A value is a String, a Number or a Boolean. False sorts before true, those before numbers, and those before strings.
+ * A Double from 2^53 on stands for several whole numbers, as does a Float from 2^24 on, so those are refused.
  */
 public final class Lookup {
   final Kv.LookupRequest request;
@@ -45,6 +46,9 @@ public final class Lookup {
   }
 
   private static String json(Object value) {
+    if (value instanceof Double d && Math.abs(d) >= 0x1p53 || value instanceof Float f && Math.abs(f) >= 0x1p24f) {
+      throw WaybillException.invalid(value + " stands for several whole numbers, so look up a Long or a BigDecimal");
+    }
     if (value instanceof Number || value instanceof Boolean) {
       return value.toString();
     }
