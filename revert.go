@@ -13,6 +13,8 @@ import (
 const (
 	revertTxnBytes = 4 << 20
 	revertTxnRows  = 20_000
+	// The index entries of fewer rows than this are within a transaction's limits, however long.
+	revertFewRows = 256
 )
 
 // Reverted tells what a revert wrote.
@@ -28,17 +30,21 @@ type Reverted struct {
 // versions, so history stays and a revert can itself be reverted.
 //
 // Up to 4 MiB and 20,000 rows of changes are a transaction, which fails with [ErrConflict] if other writers keep getting
-// ahead of it. A larger revert is an import, and until that is decided, writes to the span fail with [ErrSpanBusy].
+// ahead of it. A larger revert is an import, as is one whose index entries are too many,
+// and until that is decided, writes to the span fail with [ErrSpanBusy].
 func (db *DB) Revert(ctx context.Context, s Span, to Timestamp) (Reverted, error) {
 	tooLarge := errors.New("too large for a transaction")
+	many := false
 	writes, at, err := db.kv.Revert(ctx, s.tagged(), uint64(to), func(rows, bytes int) error {
+		many = rows >= revertFewRows
 		if bytes > revertTxnBytes || rows > revertTxnRows || source.Forced(ctx) {
 			return tooLarge
 		}
 		return nil
 	})
 	switch {
-	case errors.Is(err, tooLarge):
+	// Only the node knows how much the rows' indexes add to the commit. If it has refused a row instead, so will the import.
+	case errors.Is(err, tooLarge), many && api.HasCode(err, api.Code_INVALID):
 		return db.revertByImport(ctx, s, to)
 	case err != nil || len(writes) == 0:
 		return Reverted{}, revertError(err, to)
