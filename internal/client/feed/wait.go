@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/retry"
 	"github.com/tallowmere/waybill/internal/base/rows"
 	"github.com/tallowmere/waybill/internal/base/span"
@@ -51,7 +52,7 @@ func (w *Waits) Wait(ctx context.Context, db *kv.DB, req *api.WaitRequest, quit 
 			last = true
 		default:
 		}
-		if v, err := f.firstVersion(ctx); v != nil || err != nil || last {
+		if v, err := f.firstVersion(ctx, w.Reads); v != nil || err != nil || last {
 			return v, err
 		}
 		pause, ended := rereadAfter+rand.N(rereadAfter), (<-chan struct{})(nil)
@@ -75,10 +76,18 @@ func (w *Waits) Wait(ctx context.Context, db *kv.DB, req *api.WaitRequest, quit 
 }
 
 // firstVersion returns the first version of a feed of one key, or nil if it has none up to the holder's present.
-func (f *reader) firstVersion(ctx context.Context) (first *api.Version, _ error) {
+func (f *reader) firstVersion(ctx context.Context, places *pace.Places) (first *api.Version, _ error) {
 	now, err := f.do(ctx, &wire.Request{Key: f.Span.Start, Observe: &wire.Observe{}})
 	if err != nil {
 		return nil, err
+	}
+	// The holder has just answered, so the waits for a range that is away take no places.
+	if places != nil {
+		leave, err := places.Take(ctx)
+		if err != nil {
+			return nil, api.Errorf(api.Code_OVERLOADED, "too many waits have ended at once, and this one had no turn to read its key: wait again")
+		}
+		defer leave()
 	}
 	f.at = cursor.Position{Since: f.Since, Until: max(f.Since, now.Timestamp)}
 	var damage error

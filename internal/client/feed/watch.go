@@ -25,6 +25,9 @@ const (
 
 // Waits lets the waits of one program share a stream to each store. Its zero value is ready.
 type Waits struct {
+	// Reads, if set, bounds how many waits read their versions at once. One write may end thousands, and each then reads a page.
+	Reads *pace.Places
+
 	mu      sync.Mutex
 	streams map[wire.StoreID]*watchStream
 	lastID  uint64

@@ -50,7 +50,9 @@ type service struct {
 func newService(db *kv.DB, budget *admission.Controller, local Local) *service {
 	own := kv.New(db.Router())
 	own.PageTimeout, own.Remote, own.Indexes = defaultTimeout, true, db.Indexes
-	return &service{db: own, budget: budget, scans: newScanTurns(local.Idle, budget.Spare.Rest), sampler: local.Sampler, facts: local.Facts, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	s := &service{db: own, budget: budget, scans: newScanTurns(local.Idle, budget.Spare.Rest), sampler: local.Sampler, facts: local.Facts, counting: rate.Sometimes{Interval: beatEvery / 2}}
+	s.waits.Reads = placesOfWaits(budget)
+	return s
 }
 
 // Register adds the KV and Batch services to a server.

@@ -2,12 +2,18 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/admission"
+	"github.com/tallowmere/waybill/internal/base/pace"
+	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/apijson"
+	"github.com/tallowmere/waybill/internal/network/account"
 )
 
 const (
@@ -17,13 +23,23 @@ const (
 	longestBatchedWait = time.Minute
 	// waitBeatEvery is long, since each of thousands of waits over HTTP has a connection of its own.
 	waitBeatEvery = 3 * time.Second
+	// A wait that reads for longer than waitReadTime is taken to wait for its range, and loses its place.
+	waitReadTime = time.Second
 )
+
+var probeLargeVersion = probe.New("wait_dropped_large_version")
+
+// placesOfWaits returns a place for each scan's pages that the budget could hold. A wait reads one page, so all take half as much.
+func placesOfWaits(budget *admission.Controller) *pace.Places {
+	places := pace.NewPlaces(max(int(budget.Limit().Bytes/pagesBytes), 1), waitReadTime)
+	return &places
+}
 
 func (s *service) Wait(ctx context.Context, req *api.WaitRequest) (*api.WaitResponse, error) {
 	return holdingOf(ctx).wait(ctx, req)
 }
 
-// wait holds nothing of the node's budget. Its connection's account bounds how many there are.
+// wait holds nothing of the node's budget. Its connection's account bounds how many there are, and has room for a large version before that is kept.
 func (h *holding) wait(ctx context.Context, req *api.WaitRequest) (*api.WaitResponse, error) {
 	h.release()
 	ctx, cancel := withDeadline(ctx)
@@ -31,12 +47,24 @@ func (h *holding) wait(ctx context.Context, req *api.WaitRequest) (*api.WaitResp
 	deadline, _ := ctx.Deadline()
 	waiting, stop := context.WithDeadline(ctx, deadline.Add(-waitMargin))
 	defer stop()
-	version, err := h.waits.Wait(ctx, h.db, req, waiting.Done())
+	resp := &api.WaitResponse{}
+	try := func(room uint32) error {
+		version, err := h.waits.Wait(ctx, h.db, req, waiting.Done())
+		if size := len(version.GetValue()); size > int(room) {
+			probeLargeVersion.Hit()
+			return wire.WantsRoom(size) // It is dropped, and read again once there is room.
+		}
+		resp.Version = version.CloneVT() // It must not keep its page in memory.
+		return err
+	}
+	err := try(account.SmallAnswer)
+	if _, short := errors.AsType[wire.WantsRoom](err); short {
+		err = h.answerRoom(ctx).MakeRoom(ctx, err, try)
+	}
 	if err != nil {
 		return nil, err
 	}
-	resp := &api.WaitResponse{Version: version}
-	return resp, h.awaitRoomFor(ctx, resp.SizeVT())
+	return resp, nil
 }
 
 func (h *holding) httpWait(w http.ResponseWriter, r *http.Request) error {

@@ -26,6 +26,10 @@ const handOnTime = 15 * time.Second
 
 const longestPoll = 40 * time.Millisecond
 
+// mostHeldReads is how many held reads are tried at once. Each has a goroutine, thousands may be woken together, and a read's rows
+// are in memory before its caller can charge them. So they are bounded as the workers are that first try them.
+const mostHeldReads = 32
+
 // Submit starts a request, which it does not modify and may keep. It may read the disk, but never waits. done is
 // called once with a response that it may keep and change, perhaps before Submit returns and perhaps on
 // an event loop, so it must not block.
@@ -154,7 +158,7 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 	c.Began = cmp.Or(c.Began, s.env.Mono())
 	if c.Brief {
 		c.Brief = false
-		if wait = s.try(c); !wait.Pending() {
+		if wait = s.tryInTurn(c); !wait.Pending() {
 			return
 		}
 	}
@@ -162,7 +166,7 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 	defer timer.Stop()
 	watch := leaseWatch{store: s}
 	defer watch.end()
-	for ; wait.Pending(); wait = s.try(c) {
+	for ; wait.Pending(); wait = s.tryInTurn(c) {
 		if s.overdue(c, wait) {
 			s.sendBack(c, wait)
 			return
@@ -187,6 +191,27 @@ func (s *Store) hold(c *holder.Call, wait holder.Wait) {
 			return
 		}
 	}
+}
+
+// tryInTurn is try for a call that has been held. A read that gets no turn in time, as beside reads that hang, is sent back.
+func (s *Store) tryInTurn(c *holder.Call) holder.Wait {
+	if req := c.Request; req.Get == nil && req.Scan == nil && req.History == nil && req.Export == nil {
+		return s.try(c)
+	}
+	select {
+	case s.heldReads <- struct{}{}:
+	default:
+		late := time.NewTimer(holdTime)
+		defer late.Stop()
+		select {
+		case s.heldReads <- struct{}{}:
+		case <-late.C:
+			s.sendBack(c, holder.Wait{})
+			return holder.Wait{}
+		}
+	}
+	defer func() { <-s.heldReads }()
+	return s.try(c)
 }
 
 // leaseWatch has just one of the calls that wait for a range to be served poll it, however many they are.

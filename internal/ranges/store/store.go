@@ -106,6 +106,8 @@ type Store struct {
 	sound atomic.Pointer[func(wire.StoreID) bool]
 	// watches has, for each replica that calls wait to be served by, what ends when the first of them stops waiting.
 	watches sync.Map
+	// heldReads has a token for each held read that is being tried.
+	heldReads chan struct{}
 	// stirs counts requests up to fewRequests. An iteration of a loop counts as that many.
 	stirs atomic.Int64
 	// lost sums the nanoseconds by which the loops' ticks were late.
@@ -134,7 +136,7 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.DiskFull == nil {
 		cfg.DiskFull = func(wire.StoreID) bool { return false }
 	}
-	s := &Store{cfg: cfg, cutting: make(chan struct{}, 1)}
+	s := &Store{cfg: cfg, cutting: make(chan struct{}, 1), heldReads: make(chan struct{}, mostHeldReads)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.stopping, s.beginStop = context.WithCancel(s.ctx)
 	s.beat.store, s.beat.task = s, cfg.Reactor.NewTask(reactor.Replication, s.beat.run)
