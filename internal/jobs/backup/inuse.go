@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
@@ -72,9 +73,17 @@ func placesOf(record *wire.JobRecord) (places []chain.ID) {
 // settledAt returns an expiry's Settled. Two URLs may stripe their objects over one server, and one's manifests say
 // nothing about the other's jobs.
 func (m *merger) settledAt(ctx context.Context, at hlc.Timestamp) func(uint64, chain.Catalog, []uint32) (bool, error) {
+	earlier := sync.OnceValues(func() ([]*wire.CompactCheckpoint, error) { return m.undoneExpiries(ctx) })
 	return func(id uint64, kept chain.Catalog, gone []uint32) (bool, error) {
-		if _, published := kept.ByJob(id); published || slices.ContainsFunc(gone, func(number uint32) bool { return m.saved.GivenUp[number] == id }) {
+		// On full storage the manifest that names a chain's first job goes before its objects, so only the expiry's own note is left.
+		gaveUp := func(expiry *wire.CompactCheckpoint) bool {
+			return slices.ContainsFunc(gone, func(number uint32) bool { return expiry.GivenUp[number] == id })
+		}
+		if _, published := kept.ByJob(id); published || gaveUp(&m.saved) {
 			return true, nil
+		}
+		if expiries, err := earlier(); err != nil || slices.ContainsFunc(expiries, gaveUp) {
+			return err == nil, err
 		}
 		record, err := job.Record(ctx, m.DB, id)
 		if api.HasCode(err, api.Code_NOT_FOUND) {
@@ -85,6 +94,18 @@ func (m *merger) settledAt(ctx context.Context, at hlc.Timestamp) func(uint64, c
 		location, ok := locationOf(record)
 		return ok && identity(location) == identity(m.location) && record.Job.Finished <= at && abandoned(record, kept, gone), nil
 	}
+}
+
+// undoneExpiries returns the checkpoints of the URL's expiries that have failed or were cancelled.
+func (m *merger) undoneExpiries(ctx context.Context) (checkpoints []*wire.CompactCheckpoint, _ error) {
+	records, err := job.Undone(ctx, m.DB, expiryKind)
+	for _, record := range records {
+		saved := &wire.CompactCheckpoint{}
+		if location, ok := locationOf(record); ok && identity(location) == identity(m.location) && saved.UnmarshalVT(record.Checkpoint) == nil {
+			checkpoints = append(checkpoints, saved)
+		}
+	}
+	return checkpoints, err
 }
 
 // abandoned reports whether no manifest other than those of kept refers, or ever will, to a job's objects.

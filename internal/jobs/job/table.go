@@ -131,6 +131,20 @@ func Active(ctx context.Context, db *kv.DB, kind string) ([]*wire.JobRecord, err
 	return records, nil
 }
 
+// Undone returns the records of the jobs of one kind that have failed or were cancelled. It reads those of all jobs.
+func Undone(ctx context.Context, db *kv.DB, kind string) (records []*wire.JobRecord, _ error) {
+	for row, err := range db.Scan(ctx, keys.Table(recordTable), kv.ScanOptions{}) {
+		record, err := systable.Decode[wire.JobRecord](row, err, formatVersion)
+		if err != nil {
+			return nil, err
+		}
+		if j := record.Job; j.Kind == kind && j.State.Finished() && j.State != api.Job_SUCCEEDED {
+			records = append(records, record)
+		}
+	}
+	return records, nil
+}
+
 // save replaces a checkpoint if the job still has the owner's token. All jobs would queue for the roster.
 func (t *table) save(ctx context.Context, id, token uint64, checkpoint []byte, steady bool) (record *wire.JobRecord, err error) {
 	_, err = t.db.Update(ctx, func(tx *kv.Tx) error {

@@ -107,6 +107,39 @@ func TestExpiryOnFullStorageSparesARunningRestore(t *testing.T) {
 	require.Equal(t, wanted.rows, c.scan("~"))
 }
 
+// B9. Bug 4248. The first expiry has deleted the only file that names the full backup's job.
+func TestExpiryOnFullStorageFreesWhatAFailedOneHasGivenUp(t *testing.T) {
+	c := seeded(t, 1)
+	c.extend(2)
+	objects := chain.DataPrefix(c.catalog()[0].Links[0].Job)
+	c.backUpInFull()
+
+	var freed, broken atomic.Bool
+	c.blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
+		switch object := strings.HasPrefix(call.Name, chain.ObjectsPrefix); {
+		case call.Applied:
+		case call.Op == blobtest.OpDelete && object && broken.Load():
+			return api.Errorf(api.Code_PERMISSION_DENIED, "no right to delete")
+		case call.Op == blobtest.OpDelete && strings.HasPrefix(call.Name, objects):
+			freed.Store(true)
+		case (call.Op == blobtest.OpPut || call.Op == blobtest.OpPutIfAbsent) && !freed.Load():
+			return api.Errorf(api.Code_DISK_FULL, "no room")
+		}
+		return nil
+	})
+	last := c.now("")
+	broken.Store(true)
+	_, err := c.db.ExpireBackup(t.Context(), chainURL, waybill.ExpireOptions{Before: last.at, Apply: true})
+	require.ErrorIs(t, err, waybill.ErrOutcomeUnknown)
+	require.NotEmpty(t, c.objects(objects))
+
+	broken.Store(false)
+	c.expire(last.at, true)
+	require.Empty(t, c.objects(objects))
+	c.backUp()
+	c.requireRestores(last)
+}
+
 // B9: a restore pins its links just before an expiry gives them up. The files that are kept for it serve its next owner too.
 func TestRestoreThatAnExpirySparedOutlivesItsNode(t *testing.T) {
 	t.Parallel()
