@@ -15,7 +15,7 @@ And a lock keeps only bytes. The same credentials can hide a locked file behind 
 
 The schedule's row notes which links are locked. Reading that from the manifests' own locks was the first idea, but a bucket's default retention locks a manifest for longer than its objects, and would pass for ours.
 
-A link is unlocked between its publication and the end of its job, and a joined link until the next backup. Merged links are not locked, since no time needs them.
+A link is unlocked between its publication and the end of its job, and so is a joined link (bug 4080). Merged links are not locked, since no time needs them.
 At 64 requests at once and 30 ms each, a full backup of 600,000 objects takes five minutes to lock. That is arithmetic, and was not measured.
 
 ## Reading

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,6 +79,35 @@ func TestLockThatMayNotBeReadIsNeverTakenForNone(t *testing.T) {
 			require.NoError(t, err, c.bucket)
 			require.Equal(t, c.want, got, c.bucket)
 		}
+	}
+}
+
+// Bug 4080.
+func TestLockReplacesOneInGovernanceModeAndNeverShortensIt(t *testing.T) {
+	end := time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, c := range []struct {
+		mode     string
+		until    time.Time
+		want     error
+		replaced bool
+	}{
+		{"COMPLIANCE", end.Add(-time.Hour), nil, false},
+		{"GOVERNANCE", end.Add(-time.Hour), ErrGoverned, false},
+		{"GOVERNANCE", end, nil, true},
+	} {
+		var replaced atomic.Bool
+		endpoint := mock(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method == http.MethodGet:
+				fmt.Fprintf(w, "<Retention><Mode>%s</Mode><RetainUntilDate>%s</RetainUntilDate></Retention>", c.mode, end.Format(time.RFC3339))
+			case r.Header.Get("X-Amz-Bypass-Governance-Retention") == "true":
+				replaced.Store(true)
+			default:
+				refuse(w, http.StatusForbidden, "AccessDenied")
+			}
+		})
+		require.ErrorIs(t, storeAt(t, endpoint, false).Lock(t.Context(), c.until, "x"), c.want, c)
+		require.Equal(t, c.replaced, replaced.Load(), c)
 	}
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -55,7 +56,8 @@ func (c compactor) run(ctx context.Context, h *job.Handle, req *api.StartCompact
 	if api.HasCode(err, api.Code_ALREADY_EXISTS) {
 		target, err = m.compact(ctx, req.JoinOnly) // The chain got a base just as it was read.
 	}
-	if err != nil {
+	// A job that fails may have published joined links too.
+	if err := cmp.Or(err, m.lockJoined(ctx)); err != nil {
 		return nil, err
 	}
 	result := &api.CompactionResult{Chain: target.Number, Reads: uint32(target.Reads())}

@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/client/kv"
@@ -51,15 +53,7 @@ func (r *run) lock(ctx context.Context, link chain.Link) error {
 		chainTime := min(time.Duration(row.Schedule.FullEvery), maxChainTime)
 		noted = &wire.LockedChain{Until: hlc.Add(needed, chainTime+chainTime/4)}
 	}
-	locked := &wire.LockedChain{Chain: c.Number, Until: noted.Until}
-	var missing []chain.Link
-	for _, l := range c.Links {
-		// One job may write several links, and several jobs a link of one number.
-		mark := l.Job + uint64(l.Link)
-		if locked.Links = append(locked.Links, mark); !slices.Contains(noted.Links, mark) {
-			missing = append(missing, l)
-		}
-	}
+	locked, missing := notLocked(*c, noted)
 	if err := archive.LockLinks(ctx, r.store, hlc.Time(locked.Until), missing); err != nil {
 		return err
 	}
@@ -72,8 +66,72 @@ func (r *run) lock(ctx context.Context, link chain.Link) error {
 	})
 }
 
+// notLocked returns the links that a chain's note lacks, and the note for when they are locked too.
+func notLocked(c chain.Chain, noted *wire.LockedChain) (next *wire.LockedChain, missing []chain.Link) {
+	next = &wire.LockedChain{Chain: c.Number, Until: noted.Until}
+	for _, l := range c.Links {
+		// One job may write several links, and several jobs a link of one number.
+		mark := l.Job + uint64(l.Link)
+		if next.Links = append(next.Links, mark); !slices.Contains(noted.Links, mark) {
+			missing = append(missing, l)
+		}
+	}
+	return next, missing
+}
+
+// lockJoined gives the links that readers now take for locked ones their chains' dates, since no backup may follow in those.
+func (m *merger) lockJoined(ctx context.Context) error {
+	row, err := readRow[wire.ScheduleRow](ctx, m.DB, scheduleTable, scheduleVersion, m.location)
+	if len(row.GetLocked()) == 0 {
+		return err
+	}
+	now, err := systable.Now(ctx, m.DB)
+	if err != nil {
+		return err
+	}
+	catalog, err := archive.Load(ctx, m.store)
+	if err != nil {
+		return err
+	}
+	for _, c := range catalog {
+		noted := lockedOf(row, c.Number)
+		if noted.GetUntil() <= now {
+			continue
+		}
+		locked, missing := notLocked(c, noted)
+		if len(missing) == 0 {
+			continue
+		}
+		m.handle.Report("locking", 0, 0, "")
+		longest := hlc.Time(now).Add(time.Duration(row.Schedule.Lock))
+		if err := lockUntil(hlc.Time(noted.Until), longest, func(until time.Time) error { return archive.LockLinks(ctx, m.store, until, missing) }); err != nil {
+			return err
+		}
+		err := editRow(ctx, m.DB, scheduleTable, scheduleVersion, m.location, func(_ *kv.Tx, row *wire.ScheduleRow) (*wire.ScheduleRow, error) {
+			// A backup may have moved the date on meanwhile.
+			if current := lockedOf(row, c.Number); current.GetUntil() == locked.Until {
+				current.Links = locked.Links
+			}
+			return row, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockUntil goes beyond a date only where the bucket's default retention does, and no further than the operator has asked for.
+func lockUntil(date, longest time.Time, lock func(until time.Time) error) error {
+	err := lock(date)
+	if errors.Is(err, blob.ErrGoverned) && longest.After(date) {
+		return lock(longest)
+	}
+	return err
+}
+
 func lockedOf(row *wire.ScheduleRow, number uint32) *wire.LockedChain {
-	for _, locked := range row.Locked {
+	for _, locked := range row.GetLocked() {
 		if locked.Chain == number {
 			return locked
 		}

@@ -90,7 +90,8 @@ func (s *Service) checkSchedule(ctx context.Context, req *api.BackupSchedule) er
 		err = archive.Claim(ctx, store, s.cfg.Cluster)
 	}
 	if err == nil && req.Lock != 0 {
-		err = store.Lock(ctx, time.Now().Add(min(time.Duration(req.Lock), time.Hour)), chain.OwnerName)
+		now, lock := time.Now(), time.Duration(req.Lock)
+		err = lockUntil(now.Add(min(lock, time.Hour)), now.Add(lock), func(until time.Time) error { return store.Lock(ctx, until, chain.OwnerName) })
 	}
 	if api.HasCode(err, api.Code_UNAVAILABLE) || api.HasCode(err, api.Code_DISK_FULL) {
 		return nil

@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,15 +13,16 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/blob/blobtest"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/node/server"
 )
 
 // lockEvery sets a schedule whose next backup is far off, and waits for its first.
-func (c *cluster) lockEvery(fullEvery, lock time.Duration) {
+func (c *cluster) lockEvery(lock time.Duration) {
 	since := c.now("").at
-	c.schedule(waybill.BackupSchedule{Every: time.Hour, FullEvery: fullEvery, Lock: lock})
+	c.schedule(waybill.BackupSchedule{Every: time.Hour, FullEvery: time.Hour, Lock: lock})
 	c.eventually("the schedule's first backup", func() bool {
 		schedules, err := c.db.BackupSchedules(c.t.Context())
 		return err == nil && schedules[0].Covered > since && schedules[0].Last != nil && schedules[0].Last.State == waybill.JobSucceeded
@@ -42,7 +44,7 @@ func TestEachBackupLocksAllThatItsTimesNeed(t *testing.T) {
 	c := start(t, 1, blobs, func(cfg *server.Config) { cfg.Limits.Backup.MaxLinks = 66 })
 	c.write(numbered("k/", 50, 1, "before any lock"))
 	c.backUp()
-	c.lockEvery(time.Hour, 24*time.Hour)
+	c.lockEvery(24 * time.Hour)
 	c.requireLocked(time.Now().Add(24 * time.Hour))
 
 	var locks atomic.Int32
@@ -66,7 +68,7 @@ func TestEachBackupLocksAllThatItsTimesNeed(t *testing.T) {
 		require.True(t, must(c.store(chainURL).Retentions(t.Context(), name))[0].Locked(), name)
 	}
 
-	c.lockEvery(time.Hour, 48*time.Hour)
+	c.lockEvery(48 * time.Hour)
 	for _, l := range c.catalog()[0].Links {
 		require.Greater(t, time.Until(must(c.store(chainURL).Retentions(t.Context(), l.Name()))[0].LockedUntil), 48*time.Hour, "a longer lock")
 	}
@@ -78,10 +80,55 @@ func TestEachBackupLocksAllThatItsTimesNeed(t *testing.T) {
 	require.Len(t, c.catalog(), 2)
 }
 
+// Bug 4080. No backup follows in the chain.
+func TestCompactionLocksItsJoinedLinksUntilTheirChainsDate(t *testing.T) {
+	c := start(t, 1, blobtest.NewMemory().Faulty, func(cfg *server.Config) { cfg.Limits.Backup.MaxLinks = 66 })
+	c.lockEvery(24 * time.Hour)
+	c.extend(66)
+	must(c.db.CompactBackup(t.Context(), chainURL))
+	store, links := c.store(chainURL), c.catalog()[0].Links
+	joined := links[1]
+	require.True(t, joined.IsJoined())
+	date := must(store.Retentions(t.Context(), links[0].Name()))[0].LockedUntil
+	for _, name := range append(c.objects(joined.Writers[0]), joined.Name()) {
+		require.Equal(t, date, must(store.Retentions(t.Context(), name))[0].LockedUntil, name)
+	}
+}
+
+// Bug 4080.
+func TestScheduleMayLockForAsLongAsTheBucketsDefaultRetention(t *testing.T) {
+	const byDefault = 90 * 24 * time.Hour
+	governed := func(cfg *server.Config) {
+		open := cfg.Blobs
+		cfg.Blobs = func(ctx context.Context, url string) (blob.Store, error) {
+			store, err := open(ctx, url)
+			return governedStore{store, time.Now().Add(byDefault)}, err
+		}
+	}
+	c := start(t, 1, blobtest.NewMemory().Faulty, governed)
+	_, err := c.db.SetBackupSchedule(t.Context(), waybill.BackupSchedule{URL: chainURL, Every: time.Hour, FullEvery: time.Hour, Lock: byDefault / 2})
+	require.ErrorContains(t, err, "governance")
+	c.lockEvery(byDefault)
+	c.requireLocked(time.Now().Add(byDefault))
+}
+
+// governedStore has a lock in governance mode on every file.
+type governedStore struct {
+	blob.Store
+	until time.Time
+}
+
+func (s governedStore) Lock(ctx context.Context, until time.Time, names ...string) error {
+	if until.Before(s.until) {
+		return fmt.Errorf("%w: %w", blob.ErrGoverned, api.Errorf(api.Code_REFUSED, "the object is protected"))
+	}
+	return s.Store.Lock(ctx, until, names...)
+}
+
 func TestBackupThatCannotLockFailsAndTheNextMakesUpForIt(t *testing.T) {
 	blobs := blobtest.NewMemory().Faulty
 	c := start(t, 1, blobs)
-	c.lockEvery(time.Hour, time.Hour)
+	c.lockEvery(time.Hour)
 	blobs.SetFault(func(_ context.Context, call blobtest.Call) error {
 		if call.Op == blobtest.OpLock && strings.HasSuffix(call.Name, ".pack") {
 			return api.Errorf(api.Code_PERMISSION_DENIED, "no right to lock")
