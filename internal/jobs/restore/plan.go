@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
+	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/backup"
@@ -75,6 +76,11 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 func (r *run) completePlan(ctx context.Context, store blob.Store, chains chain.Part, plan *chainpb.Plan) (err error) {
 	if !r.req.DryRun && (r.req.ReplaceSpan || !r.restoresOwnIDs()) {
 		if r.foreign, err = r.mayBeForeign(ctx, chains, plan); err != nil {
+			return err
+		}
+	}
+	if !r.req.DryRun && r.target().Covers(keys.Users) {
+		if err := r.revoke(ctx, revocationsIn(chains)); err != nil {
 			return err
 		}
 	}

@@ -57,6 +57,8 @@ type Config struct {
 	// ReadPolicy and EditPolicy reach the cluster's policy, which names its standby.
 	ReadPolicy func(context.Context) (*wire.Policy, error)
 	EditPolicy func(context.Context, func(*wire.Policy) error) error
+	// CheckRevocable fails unless the cluster can go on with a list of revoked certificates.
+	CheckRevocable func(context.Context, []*api.Revocation) error
 }
 
 // Service is one node's api.RestoresServer, api.StandbyServer and wire.RestoreWorkerServer.

@@ -167,32 +167,6 @@ func (s *standby) apply(ctx context.Context, store blob.Store, next *chain.Stret
 	return nil
 }
 
-// revoke shuts out the certificates that the primary has, before the standby shows a later time.
-func (s *standby) revoke(ctx context.Context, theirs []*chainpb.Revocation) error {
-	if len(theirs) == 0 {
-		return nil
-	}
-	addTo := func(p *wire.Policy) (added bool) {
-		known := map[string]bool{}
-		for _, r := range p.Revocations {
-			known[r.Serial] = true
-		}
-		for _, r := range theirs {
-			if !known[r.Serial] {
-				p.Revocations, added = append(p.Revocations, &api.Revocation{Serial: r.Serial, Name: r.Name, Timestamp: r.Timestamp, Author: r.Author}), true
-			}
-		}
-		return added
-	}
-	if p, err := s.ReadPolicy(ctx); err != nil || !addTo(p) {
-		return err
-	}
-	return s.EditPolicy(ctx, func(p *wire.Policy) error {
-		addTo(p)
-		return nil
-	})
-}
-
 // aimAt records a stretch before any of its versions is stored. The units that are done count only for the very same one.
 func (s *standby) aimAt(ctx context.Context, next *chain.Stretch) error {
 	at, link := s.saved.Standby, next.Link

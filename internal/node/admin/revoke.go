@@ -63,8 +63,25 @@ func (c Certificates) checkRevocable(ctx context.Context, serial string) error {
 		if !node.Live && c.Admin.cfg.Members.Live(c.Admin.cfg.Members.Node(node.Id).GetStore()) {
 			return api.Errorf(api.Code_UNAVAILABLE, "node %d has not said which certificate it uses", node.Id)
 		}
-		if slices.ContainsFunc(node.Certificates, func(own *api.Node_Certificate) bool { return own.Holder == auth.OwnHolder && own.Serial == serial }) {
+		if runsWith(node, serial) {
 			return api.Errorf(api.Code_REFUSED, "node %d runs with that certificate; give it a new one first, or stop it", node.Id)
+		}
+	}
+	return nil
+}
+
+func runsWith(node *api.Node, serial string) bool {
+	return slices.ContainsFunc(node.Certificates, func(own *api.Node_Certificate) bool { return own.Holder == auth.OwnHolder && own.Serial == serial })
+}
+
+// CheckRevocations fails unless the cluster can go on with the list that it would have with those of a backup.
+func (s *Service) CheckRevocations(ctx context.Context, list []*api.Revocation) error {
+	if len(list) > maxRevocations {
+		return api.Errorf(api.Code_REFUSED, "the backup and this cluster have revoked %d certificates together, and the limit is %d", len(list), maxRevocations)
+	}
+	for _, node := range s.nodes(ctx) {
+		if slices.ContainsFunc(list, func(r *api.Revocation) bool { return runsWith(node, r.Serial) }) {
+			return api.Errorf(api.Code_REFUSED, "node %d runs with a certificate that the backup's cluster has revoked; give it a new one first", node.Id)
 		}
 	}
 	return nil

@@ -74,6 +74,7 @@ func (inc *incarnation) startServices(n *Node) {
 	restores := restore.New(restore.Config{
 		DB: inc.db, Jobs: jobs, Protocol: protocol, Blobs: archives, Limits: inc.cfg.Limits.Restore, Has: inc.has, Spool: spool,
 		LeaveBackups: backups.Leave, ReadPolicy: readPolicy, EditPolicy: inc.editPolicy, Indexes: indexes, SheetBytes: inc.storage.engine.SheetBytes,
+		CheckRevocable: func(ctx context.Context, list []*api.Revocation) error { return inc.admin.CheckRevocations(ctx, list) },
 	})
 	inc.restores, inc.server.ClusterVersion = restores, inc.clusterVersion
 	api.RegisterStandbyServer(forJobs, restores)
