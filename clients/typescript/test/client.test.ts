@@ -34,6 +34,15 @@ function spoilt(path: string, times: number, spoil: (text: string, real: Respons
 
 const lose = () => Promise.reject(new Error("connection reset"));
 
+// Bug 4025.
+test("a large number is looked up exactly or not at all", async () => {
+  cluster.run("index", "create", "by-code", "--prefix", "box/", "--on", "code");
+  for (const more of [0n, 24n]) await db.put(`box/${more}`, `{"code":${2n ** 60n + more}}`);
+  assert.deepEqual(await keys(db.lookup({ index: "by-code", equals: [2n ** 60n] })), ["box/0"]);
+  assert.deepEqual((await db.update((tx) => keys(tx.lookup({ index: "by-code", atLeast: 2n ** 60n + 1n })))).value, ["box/24"]);
+  await assert.rejects(keys(db.lookup({ index: "by-code", equals: [2 ** 60] })), { code: "invalid" });
+});
+
 test("two consumers share an import, and each resumes in the middle of it", async (t) => {
   const span = { prefix: "imported/" };
   const want = Array.from({ length: 70_000 }, (_, i) => `imported/${i}`);
@@ -330,13 +339,4 @@ test("a view reads one snapshot, and cannot write", async () => {
   });
   assert.deepEqual(value, ["before", "before", "before"]);
   await assert.rejects(db.view((tx) => (tx as Transaction).put("view/a", "never")), { code: "invalid" });
-});
-
-// Bug 4025.
-test("a large number is looked up exactly or not at all", async () => {
-  cluster.run("index", "create", "by-code", "--prefix", "box/", "--on", "code");
-  for (const more of [0n, 24n]) await db.put(`box/${more}`, `{"code":${2n ** 60n + more}}`);
-  assert.deepEqual(await keys(db.lookup({ index: "by-code", equals: [2n ** 60n] })), ["box/0"]);
-  assert.deepEqual((await db.update((tx) => keys(tx.lookup({ index: "by-code", atLeast: 2n ** 60n + 1n })))).value, ["box/24"]);
-  await assert.rejects(keys(db.lookup({ index: "by-code", equals: [2 ** 60] })), { code: "invalid" });
 });
