@@ -1700,9 +1700,16 @@ type LockRequest struct {
 	Renew   [][]byte `protobuf:"bytes,7,rep,name=renew,proto3" json:"renew,omitempty"`
 	Release [][]byte `protobuf:"bytes,8,rep,name=release,proto3" json:"release,omitempty"`
 	// The one that came with read_timestamp.
-	Stamp         string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stamp string `protobuf:"bytes,9,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The rest need cluster version 8. This locks what the lookup would pass and find. Its as_of must be zero.
+	Lookup *LookupRequest `protobuf:"bytes,10,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	// As in TxnRequest.
+	ReadLookups []string `protobuf:"bytes,11,rep,name=read_lookups,json=readLookups,proto3" json:"read_lookups,omitempty"`
+	// These go with renew and release, and have LockResponse.held_lookups.
+	RenewLookups   []string `protobuf:"bytes,12,rep,name=renew_lookups,json=renewLookups,proto3" json:"renew_lookups,omitempty"`
+	ReleaseLookups []string `protobuf:"bytes,13,rep,name=release_lookups,json=releaseLookups,proto3" json:"release_lookups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -1798,13 +1805,43 @@ func (x *LockRequest) GetStamp() string {
 	return ""
 }
 
+func (x *LockRequest) GetLookup() *LookupRequest {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
+}
+
+func (x *LockRequest) GetReadLookups() []string {
+	if x != nil {
+		return x.ReadLookups
+	}
+	return nil
+}
+
+func (x *LockRequest) GetRenewLookups() []string {
+	if x != nil {
+		return x.RenewLookups
+	}
+	return nil
+}
+
+func (x *LockRequest) GetReleaseLookups() []string {
+	if x != nil {
+		return x.ReleaseLookups
+	}
+	return nil
+}
+
 type LockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A timestamp that shows the newest versions of what was locked: the request's, if that does.
 	ReadTimestamp uint64 `protobuf:"fixed64,1,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// Names for the locks.
-	Held          [][]byte `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
-	Stamp         string   `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Held  [][]byte `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
+	Stamp string   `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Names for the locks in indexes.
+	HeldLookups   []string `protobuf:"bytes,4,rep,name=held_lookups,json=heldLookups,proto3" json:"held_lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1858,6 +1895,13 @@ func (x *LockResponse) GetStamp() string {
 		return x.Stamp
 	}
 	return ""
+}
+
+func (x *LockResponse) GetHeldLookups() []string {
+	if x != nil {
+		return x.HeldLookups
+	}
+	return nil
 }
 
 type TxnResponse struct {
@@ -2410,7 +2454,7 @@ const file_api_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x06R\x05since\x12\x1c\n" +
 	"\tconflicts\x18\x03 \x01(\rR\tconflicts\x12\x18\n" +
-	"\aseveral\x18\x04 \x01(\bR\aseveral\"\xb9\x02\n" +
+	"\aseveral\x18\x04 \x01(\bR\aseveral\"\xdd\x03\n" +
 	"\vLockRequest\x12+\n" +
 	"\x05owner\x18\x01 \x01(\v2\x15.waybill.v1.LockOwnerR\x05owner\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12+\n" +
@@ -2421,11 +2465,17 @@ const file_api_kv_proto_rawDesc = "" +
 	"read_spans\x18\x06 \x03(\v2\x13.waybill.v1.KeySpanR\treadSpans\x12\x14\n" +
 	"\x05renew\x18\a \x03(\fR\x05renew\x12\x18\n" +
 	"\arelease\x18\b \x03(\fR\arelease\x12\x14\n" +
-	"\x05stamp\x18\t \x01(\tR\x05stamp\"_\n" +
+	"\x05stamp\x18\t \x01(\tR\x05stamp\x121\n" +
+	"\x06lookup\x18\n" +
+	" \x01(\v2\x19.waybill.v1.LookupRequestR\x06lookup\x12!\n" +
+	"\fread_lookups\x18\v \x03(\tR\vreadLookups\x12#\n" +
+	"\rrenew_lookups\x18\f \x03(\tR\frenewLookups\x12'\n" +
+	"\x0frelease_lookups\x18\r \x03(\tR\x0ereleaseLookups\"\x82\x01\n" +
 	"\fLockResponse\x12%\n" +
 	"\x0eread_timestamp\x18\x01 \x01(\x06R\rreadTimestamp\x12\x12\n" +
 	"\x04held\x18\x02 \x03(\fR\x04held\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\tR\x05stamp\"\xad\x01\n" +
+	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12!\n" +
+	"\fheld_lookups\x18\x04 \x03(\tR\vheldLookups\"\xad\x01\n" +
 	"\vTxnResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12(\n" +
@@ -2530,41 +2580,42 @@ var file_api_kv_proto_depIdxs = []int32{
 	21, // 15: waybill.v1.LockRequest.owner:type_name -> waybill.v1.LockOwner
 	13, // 16: waybill.v1.LockRequest.scan:type_name -> waybill.v1.ScanRequest
 	3,  // 17: waybill.v1.LockRequest.read_spans:type_name -> waybill.v1.KeySpan
-	2,  // 18: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
-	2,  // 19: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
-	1,  // 20: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
-	0,  // 21: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
-	4,  // 22: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
-	13, // 23: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
-	15, // 24: waybill.v1.KV.Lookup:input_type -> waybill.v1.LookupRequest
-	6,  // 25: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
-	6,  // 26: waybill.v1.KV.Fingerprint:input_type -> waybill.v1.CountRequest
-	9,  // 27: waybill.v1.KV.History:input_type -> waybill.v1.HistoryRequest
-	11, // 28: waybill.v1.KV.Wait:input_type -> waybill.v1.WaitRequest
-	17, // 29: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
-	17, // 30: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
-	20, // 31: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
-	22, // 32: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
-	25, // 33: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
-	27, // 34: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
-	5,  // 35: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
-	14, // 36: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
-	16, // 37: waybill.v1.KV.Lookup:output_type -> waybill.v1.LookupResponse
-	7,  // 38: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
-	8,  // 39: waybill.v1.KV.Fingerprint:output_type -> waybill.v1.FingerprintResponse
-	10, // 40: waybill.v1.KV.History:output_type -> waybill.v1.HistoryResponse
-	12, // 41: waybill.v1.KV.Wait:output_type -> waybill.v1.WaitResponse
-	18, // 42: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
-	18, // 43: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
-	24, // 44: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
-	23, // 45: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
-	26, // 46: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
-	28, // 47: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 18: waybill.v1.LockRequest.lookup:type_name -> waybill.v1.LookupRequest
+	2,  // 19: waybill.v1.TxnResponse.gets:type_name -> waybill.v1.KeyValue
+	2,  // 20: waybill.v1.TxnResponse.counters:type_name -> waybill.v1.KeyValue
+	1,  // 21: waybill.v1.TxnStatusResponse.state:type_name -> waybill.v1.TxnStatusResponse.State
+	0,  // 22: waybill.v1.TxnRequest.Write.kind:type_name -> waybill.v1.TxnRequest.Write.Kind
+	4,  // 23: waybill.v1.KV.Get:input_type -> waybill.v1.GetRequest
+	13, // 24: waybill.v1.KV.Scan:input_type -> waybill.v1.ScanRequest
+	15, // 25: waybill.v1.KV.Lookup:input_type -> waybill.v1.LookupRequest
+	6,  // 26: waybill.v1.KV.Count:input_type -> waybill.v1.CountRequest
+	6,  // 27: waybill.v1.KV.Fingerprint:input_type -> waybill.v1.CountRequest
+	9,  // 28: waybill.v1.KV.History:input_type -> waybill.v1.HistoryRequest
+	11, // 29: waybill.v1.KV.Wait:input_type -> waybill.v1.WaitRequest
+	17, // 30: waybill.v1.KV.Changes:input_type -> waybill.v1.ChangesRequest
+	17, // 31: waybill.v1.KV.Feed:input_type -> waybill.v1.ChangesRequest
+	20, // 32: waybill.v1.KV.Txn:input_type -> waybill.v1.TxnRequest
+	22, // 33: waybill.v1.KV.Lock:input_type -> waybill.v1.LockRequest
+	25, // 34: waybill.v1.KV.TxnStatus:input_type -> waybill.v1.TxnStatusRequest
+	27, // 35: waybill.v1.KV.Now:input_type -> waybill.v1.NowRequest
+	5,  // 36: waybill.v1.KV.Get:output_type -> waybill.v1.GetResponse
+	14, // 37: waybill.v1.KV.Scan:output_type -> waybill.v1.ScanResponse
+	16, // 38: waybill.v1.KV.Lookup:output_type -> waybill.v1.LookupResponse
+	7,  // 39: waybill.v1.KV.Count:output_type -> waybill.v1.CountResponse
+	8,  // 40: waybill.v1.KV.Fingerprint:output_type -> waybill.v1.FingerprintResponse
+	10, // 41: waybill.v1.KV.History:output_type -> waybill.v1.HistoryResponse
+	12, // 42: waybill.v1.KV.Wait:output_type -> waybill.v1.WaitResponse
+	18, // 43: waybill.v1.KV.Changes:output_type -> waybill.v1.ChangesResponse
+	18, // 44: waybill.v1.KV.Feed:output_type -> waybill.v1.ChangesResponse
+	24, // 45: waybill.v1.KV.Txn:output_type -> waybill.v1.TxnResponse
+	23, // 46: waybill.v1.KV.Lock:output_type -> waybill.v1.LockResponse
+	26, // 47: waybill.v1.KV.TxnStatus:output_type -> waybill.v1.TxnStatusResponse
+	28, // 48: waybill.v1.KV.Now:output_type -> waybill.v1.NowResponse
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_kv_proto_init() }

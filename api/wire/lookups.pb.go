@@ -40,7 +40,10 @@ type IndexQuery struct {
 	// The page is a transaction's, so it is read at timestamp or as much later as freshness needs.
 	InTxn bool `protobuf:"varint,10,opt,name=in_txn,json=inTxn,proto3" json:"in_txn,omitempty"`
 	// With in_txn: timestamp is known to be fresh for these keys.
-	Fresh         []*Span `protobuf:"bytes,11,rep,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh []*Span `protobuf:"bytes,11,rep,name=fresh,proto3" json:"fresh,omitempty"`
+	// With in_txn: as in a Scan, for the entries that the page passes.
+	LockOwner     uint64 `protobuf:"fixed64,12,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	Claim         *Claim `protobuf:"bytes,13,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +155,20 @@ func (x *IndexQuery) GetFresh() []*Span {
 	return nil
 }
 
+func (x *IndexQuery) GetLockOwner() uint64 {
+	if x != nil {
+		return x.LockOwner
+	}
+	return 0
+}
+
+func (x *IndexQuery) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 // IndexPage has rows in the index's order. It is empty only if it is the last.
 type IndexPage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +177,9 @@ type IndexPage struct {
 	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Run       uint64                 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
 	// The entry of the last row, unless the lookup has ended. So it tells nothing of a row that the caller may not read.
-	Resume        []byte `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume []byte `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"`
+	// A key in each range in which the page has locked entries.
+	Held          [][]byte `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +245,13 @@ func (x *IndexPage) GetRun() uint64 {
 func (x *IndexPage) GetResume() []byte {
 	if x != nil {
 		return x.Resume
+	}
+	return nil
+}
+
+func (x *IndexPage) GetHeld() [][]byte {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -334,11 +360,109 @@ func (*RefreshLookupResponse) Descriptor() ([]byte, []int) {
 	return file_api_wire_lookups_proto_rawDescGZIP(), []int{3}
 }
 
+// KeepLookups has either an owner whose locks are to last anew, or an unlock.
+type KeepLookups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As the pages gave them.
+	Held          [][]byte `protobuf:"bytes,1,rep,name=held,proto3" json:"held,omitempty"`
+	Renews        uint64   `protobuf:"fixed64,2,opt,name=renews,proto3" json:"renews,omitempty"`
+	Unlock        *Unlock  `protobuf:"bytes,3,opt,name=unlock,proto3" json:"unlock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepLookups) Reset() {
+	*x = KeepLookups{}
+	mi := &file_api_wire_lookups_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepLookups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepLookups) ProtoMessage() {}
+
+func (x *KeepLookups) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_lookups_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepLookups.ProtoReflect.Descriptor instead.
+func (*KeepLookups) Descriptor() ([]byte, []int) {
+	return file_api_wire_lookups_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeepLookups) GetHeld() [][]byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *KeepLookups) GetRenews() uint64 {
+	if x != nil {
+		return x.Renews
+	}
+	return 0
+}
+
+func (x *KeepLookups) GetUnlock() *Unlock {
+	if x != nil {
+		return x.Unlock
+	}
+	return nil
+}
+
+type KeepLookupsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepLookupsResponse) Reset() {
+	*x = KeepLookupsResponse{}
+	mi := &file_api_wire_lookups_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepLookupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepLookupsResponse) ProtoMessage() {}
+
+func (x *KeepLookupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_lookups_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepLookupsResponse.ProtoReflect.Descriptor instead.
+func (*KeepLookupsResponse) Descriptor() ([]byte, []int) {
+	return file_api_wire_lookups_proto_rawDescGZIP(), []int{5}
+}
+
 var File_api_wire_lookups_proto protoreflect.FileDescriptor
 
 const file_api_wire_lookups_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/wire/lookups.proto\x12\fwaybill.wire\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xa4\x02\n" +
+	"\x16api/wire/lookups.proto\x12\fwaybill.wire\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xee\x02\n" +
 	"\n" +
 	"IndexQuery\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x16\n" +
@@ -352,22 +476,32 @@ const file_api_wire_lookups_proto_rawDesc = "" +
 	"\x03run\x18\t \x01(\x06R\x03run\x12\x15\n" +
 	"\x06in_txn\x18\n" +
 	" \x01(\bR\x05inTxn\x12(\n" +
-	"\x05fresh\x18\v \x03(\v2\x12.waybill.wire.SpanR\x05fresh\"\xa5\x01\n" +
+	"\x05fresh\x18\v \x03(\v2\x12.waybill.wire.SpanR\x05fresh\x12\x1d\n" +
+	"\n" +
+	"lock_owner\x18\f \x01(\x06R\tlockOwner\x12)\n" +
+	"\x05claim\x18\r \x01(\v2\x13.waybill.wire.ClaimR\x05claim\"\xb9\x01\n" +
 	"\tIndexPage\x12)\n" +
 	"\x05index\x18\x01 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12%\n" +
 	"\x04rows\x18\x02 \x03(\v2\x11.waybill.wire.RowR\x04rows\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x06R\x03run\x12\x16\n" +
-	"\x06resume\x18\x05 \x01(\fR\x06resume\"s\n" +
+	"\x06resume\x18\x05 \x01(\fR\x06resume\x12\x12\n" +
+	"\x04held\x18\x06 \x03(\fR\x04held\"s\n" +
 	"\rRefreshLookup\x12,\n" +
 	"\aentries\x18\x01 \x01(\v2\x12.waybill.wire.SpanR\aentries\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x06R\x03run\"\x17\n" +
-	"\x15RefreshLookupResponse2\x91\x01\n" +
+	"\x15RefreshLookupResponse\"g\n" +
+	"\vKeepLookups\x12\x12\n" +
+	"\x04held\x18\x01 \x03(\fR\x04held\x12\x16\n" +
+	"\x06renews\x18\x02 \x01(\x06R\x06renews\x12,\n" +
+	"\x06unlock\x18\x03 \x01(\v2\x14.waybill.wire.UnlockR\x06unlock\"\x15\n" +
+	"\x13KeepLookupsResponse2\xd7\x01\n" +
 	"\aLookups\x129\n" +
 	"\x04Page\x12\x18.waybill.wire.IndexQuery\x1a\x17.waybill.wire.IndexPage\x12K\n" +
-	"\aRefresh\x12\x1b.waybill.wire.RefreshLookup\x1a#.waybill.wire.RefreshLookupResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
+	"\aRefresh\x12\x1b.waybill.wire.RefreshLookup\x1a#.waybill.wire.RefreshLookupResponse\x12D\n" +
+	"\x04Keep\x12\x19.waybill.wire.KeepLookups\x1a!.waybill.wire.KeepLookupsResponseB(Z&github.com/tallowmere/waybill/api/wireb\x06proto3"
 
 var (
 	file_api_wire_lookups_proto_rawDescOnce sync.Once
@@ -381,30 +515,38 @@ func file_api_wire_lookups_proto_rawDescGZIP() []byte {
 	return file_api_wire_lookups_proto_rawDescData
 }
 
-var file_api_wire_lookups_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_wire_lookups_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_wire_lookups_proto_goTypes = []any{
 	(*IndexQuery)(nil),            // 0: waybill.wire.IndexQuery
 	(*IndexPage)(nil),             // 1: waybill.wire.IndexPage
 	(*RefreshLookup)(nil),         // 2: waybill.wire.RefreshLookup
 	(*RefreshLookupResponse)(nil), // 3: waybill.wire.RefreshLookupResponse
-	(*Span)(nil),                  // 4: waybill.wire.Span
-	(*Index)(nil),                 // 5: waybill.wire.Index
-	(*Row)(nil),                   // 6: waybill.wire.Row
+	(*KeepLookups)(nil),           // 4: waybill.wire.KeepLookups
+	(*KeepLookupsResponse)(nil),   // 5: waybill.wire.KeepLookupsResponse
+	(*Span)(nil),                  // 6: waybill.wire.Span
+	(*Claim)(nil),                 // 7: waybill.wire.Claim
+	(*Index)(nil),                 // 8: waybill.wire.Index
+	(*Row)(nil),                   // 9: waybill.wire.Row
+	(*Unlock)(nil),                // 10: waybill.wire.Unlock
 }
 var file_api_wire_lookups_proto_depIdxs = []int32{
-	4, // 0: waybill.wire.IndexQuery.fresh:type_name -> waybill.wire.Span
-	5, // 1: waybill.wire.IndexPage.index:type_name -> waybill.wire.Index
-	6, // 2: waybill.wire.IndexPage.rows:type_name -> waybill.wire.Row
-	4, // 3: waybill.wire.RefreshLookup.entries:type_name -> waybill.wire.Span
-	0, // 4: waybill.wire.Lookups.Page:input_type -> waybill.wire.IndexQuery
-	2, // 5: waybill.wire.Lookups.Refresh:input_type -> waybill.wire.RefreshLookup
-	1, // 6: waybill.wire.Lookups.Page:output_type -> waybill.wire.IndexPage
-	3, // 7: waybill.wire.Lookups.Refresh:output_type -> waybill.wire.RefreshLookupResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6,  // 0: waybill.wire.IndexQuery.fresh:type_name -> waybill.wire.Span
+	7,  // 1: waybill.wire.IndexQuery.claim:type_name -> waybill.wire.Claim
+	8,  // 2: waybill.wire.IndexPage.index:type_name -> waybill.wire.Index
+	9,  // 3: waybill.wire.IndexPage.rows:type_name -> waybill.wire.Row
+	6,  // 4: waybill.wire.RefreshLookup.entries:type_name -> waybill.wire.Span
+	10, // 5: waybill.wire.KeepLookups.unlock:type_name -> waybill.wire.Unlock
+	0,  // 6: waybill.wire.Lookups.Page:input_type -> waybill.wire.IndexQuery
+	2,  // 7: waybill.wire.Lookups.Refresh:input_type -> waybill.wire.RefreshLookup
+	4,  // 8: waybill.wire.Lookups.Keep:input_type -> waybill.wire.KeepLookups
+	1,  // 9: waybill.wire.Lookups.Page:output_type -> waybill.wire.IndexPage
+	3,  // 10: waybill.wire.Lookups.Refresh:output_type -> waybill.wire.RefreshLookupResponse
+	5,  // 11: waybill.wire.Lookups.Keep:output_type -> waybill.wire.KeepLookupsResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_wire_lookups_proto_init() }
@@ -421,7 +563,7 @@ func file_api_wire_lookups_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_lookups_proto_rawDesc), len(file_api_wire_lookups_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

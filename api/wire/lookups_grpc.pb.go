@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Lookups_Page_FullMethodName    = "/waybill.wire.Lookups/Page"
 	Lookups_Refresh_FullMethodName = "/waybill.wire.Lookups/Refresh"
+	Lookups_Keep_FullMethodName    = "/waybill.wire.Lookups/Keep"
 )
 
 // LookupsClient is the client API for Lookups service.
@@ -32,6 +33,8 @@ type LookupsClient interface {
 	Page(ctx context.Context, in *IndexQuery, opts ...grpc.CallOption) (*IndexPage, error)
 	// Refresh fails with CONFLICT if a row may have entered the result of a transaction's lookup.
 	Refresh(ctx context.Context, in *RefreshLookup, opts ...grpc.CallOption) (*RefreshLookupResponse, error)
+	// Keep renews or releases the locks that pages have taken.
+	Keep(ctx context.Context, in *KeepLookups, opts ...grpc.CallOption) (*KeepLookupsResponse, error)
 }
 
 type lookupsClient struct {
@@ -62,6 +65,16 @@ func (c *lookupsClient) Refresh(ctx context.Context, in *RefreshLookup, opts ...
 	return out, nil
 }
 
+func (c *lookupsClient) Keep(ctx context.Context, in *KeepLookups, opts ...grpc.CallOption) (*KeepLookupsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KeepLookupsResponse)
+	err := c.cc.Invoke(ctx, Lookups_Keep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LookupsServer is the server API for Lookups service.
 // All implementations must embed UnimplementedLookupsServer
 // for forward compatibility.
@@ -71,6 +84,8 @@ type LookupsServer interface {
 	Page(context.Context, *IndexQuery) (*IndexPage, error)
 	// Refresh fails with CONFLICT if a row may have entered the result of a transaction's lookup.
 	Refresh(context.Context, *RefreshLookup) (*RefreshLookupResponse, error)
+	// Keep renews or releases the locks that pages have taken.
+	Keep(context.Context, *KeepLookups) (*KeepLookupsResponse, error)
 	mustEmbedUnimplementedLookupsServer()
 }
 
@@ -86,6 +101,9 @@ func (UnimplementedLookupsServer) Page(context.Context, *IndexQuery) (*IndexPage
 }
 func (UnimplementedLookupsServer) Refresh(context.Context, *RefreshLookup) (*RefreshLookupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Refresh not implemented")
+}
+func (UnimplementedLookupsServer) Keep(context.Context, *KeepLookups) (*KeepLookupsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Keep not implemented")
 }
 func (UnimplementedLookupsServer) mustEmbedUnimplementedLookupsServer() {}
 func (UnimplementedLookupsServer) testEmbeddedByValue()                 {}
@@ -144,6 +162,24 @@ func _Lookups_Refresh_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lookups_Keep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepLookups)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LookupsServer).Keep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lookups_Keep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LookupsServer).Keep(ctx, req.(*KeepLookups))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lookups_ServiceDesc is the grpc.ServiceDesc for Lookups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +194,10 @@ var Lookups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Refresh",
 			Handler:    _Lookups_Refresh_Handler,
+		},
+		{
+			MethodName: "Keep",
+			Handler:    _Lookups_Keep_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

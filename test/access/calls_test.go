@@ -122,8 +122,8 @@ func grpcExamples(now uint64) map[string][]example[proto.Message] {
 		// What these tell of others' keys has tests of its own.
 		api.KV_TxnStatus_FullMethodName: keyless, wire.Feed_Idle_FullMethodName: keyless, wire.Feed_Watch_FullMethodName: keyless,
 		api.KV_Lookup_FullMethodName: keyless, wire.Lookups_Page_FullMethodName: keyless, wire.Lookups_Refresh_FullMethodName: keyless,
-		api.Batch_Stream_FullMethodName: keyless,
-		api.KV_Now_FullMethodName:       keyless, wire.Routing_Now_FullMethodName: keyless, wire.Routing_Nodes_FullMethodName: keyless,
+		api.Batch_Stream_FullMethodName: keyless, wire.Lookups_Keep_FullMethodName: keyless,
+		api.KV_Now_FullMethodName: keyless, wire.Routing_Now_FullMethodName: keyless, wire.Routing_Nodes_FullMethodName: keyless,
 	}
 }
 

@@ -9,10 +9,12 @@ import (
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/base/span"
 	"github.com/tallowmere/waybill/internal/jobs/ingest"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // pagesOf returns the keys of each page, and where the next begins.
@@ -80,5 +82,20 @@ func TestRestoreRefusesOnlyTheLookupsOfThoseWhoMayReadItsRows(t *testing.T) {
 		require.NoError(t, protocol.Reserve(ctx, api.NewJobID(), span.Prefix(keys.User([]byte(prefix))), 1, 0))
 		require.True(t, busy(c.admin.db()))
 		require.Equal(t, strings.HasPrefix(prefix, "own/"), busy(limited))
+	}
+}
+
+// W2.
+func TestOnlyAWriterThatMayReadAnIndexReachesItsLocks(t *testing.T) {
+	c, ctx := startIndexed(t), t.Context()
+	locking := &wire.IndexQuery{Index: "others", InTxn: true, LockOwner: 7, Claim: &wire.Claim{Since: 1}}
+	page, err := wire.NewLookupsClient(c.admin.dial(0)).Page(ctx, locking)
+	require.NoError(t, err)
+	for _, subject := range []auth.Subject{team, {Name: "auditor", Role: auth.Read}} {
+		client := wire.NewLookupsClient(c.issue(subject).dial(0))
+		_, err = client.Page(ctx, locking)
+		require.True(t, api.HasCode(err, api.Code_PERMISSION_DENIED), err)
+		_, err = client.Keep(ctx, &wire.KeepLookups{Held: page.Held, Renews: 7})
+		require.True(t, api.HasCode(err, api.Code_PERMISSION_DENIED), err)
 	}
 }

@@ -12,7 +12,7 @@ const keysAtOnce = 1000;
 /** Bounds the wait to give back locks, which would also end by themselves. */
 const releaseMs = 1000;
 
-export type Wanted = { keys: Json[] } | { scan: Json };
+export type Wanted = { keys: Json[] } | { scan: Json } | { lookup: Json };
 
 /** Names one run of a transaction, whose place in a queue goes by `since`. */
 export function newOwner(since: Timestamp, conflicts: number) {
@@ -79,6 +79,10 @@ export class Locks {
 
   forScan(scan: Json): (() => Wanted) | undefined {
     return this.only ? undefined : () => ({ scan });
+  }
+
+  forLookup(lookup: Json): (() => Wanted) | undefined {
+    return this.only ? undefined : () => ({ lookup });
   }
 
   /** Returns the answer, whose timestamp shows the newest of what it has locked, or nothing if that failed. */

@@ -27,10 +27,10 @@ export function lookupJson(where: Where, { limit, reverse }: ScanOptions): Json 
   return { index, equals: [...equals], at_least: atLeast, below, limit, reverse };
 }
 
-/** JSON.stringify for a lookup's request, which may have bigints. */
+/** JSON.stringify for a request that is a lookup or has one, and so may have bigints. */
 export function lookupText(request: Json): string {
   const text = (value: unknown): string =>
     typeof value === "bigint" ? String(value) : Array.isArray(value) ? `[${value.map(text).join(",")}]` : JSON.stringify(value);
   const members = Object.entries(request).filter(([, value]) => value !== undefined);
-  return `{${members.map(([name, value]) => `"${name}":${text(value)}`).join(",")}}`;
+  return `{${members.map(([name, value]) => `"${name}":${name === "lookup" ? lookupText(value as Json) : text(value)}`).join(",")}}`;
 }

@@ -201,8 +201,10 @@ export class Attempt implements Transaction {
   private async found(where: Where, options: ScanOptions): Promise<Row[]> {
     checkFields("the options", options, "limit", "reverse");
     const pending = this.pending.filter((w) => !w.add); // A counter is in no index.
-    const request = { ...lookupJson(where, options), ...(!this.readOnly && { for_txn: true, pending }) };
-    return this.read(undefined, async () => {
+    const query = lookupJson(where, options);
+    const request = { ...query, ...(!this.readOnly && { for_txn: true, pending }) };
+    // Each of its own writes may hide a stored row.
+    return this.read(this.locks?.forLookup({ ...query, limit: options.limit && options.limit + pending.length }), async () => {
       const all: Row[] = [];
       for await (const { rows, read } of this.snapshot.lookup(request, {}, this.deadline)) {
         all.push(...rows);

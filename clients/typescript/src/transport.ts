@@ -150,7 +150,7 @@ export class Transport {
   private async *exchange(path: string, json: Json, deadline: Deadline, leftMs: (beating: boolean) => number, manner: Manner = {}): AsyncGenerator<Line> {
     const { idSpace, alone, ofPresent, waits } = manner;
     const { signal, graceMs } = deadline;
-    const body = path === "/v1/lookup" ? lookupText(json) : JSON.stringify(json);
+    const body = path === "/v1/lookup" || json.lookup ? lookupText(json) : JSON.stringify(json);
     deadline.check();
     const stop = new AbortController();
     const cancel = () => stop.abort(timeUp);

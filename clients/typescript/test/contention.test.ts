@@ -149,3 +149,16 @@ test("many keys are locked in several calls, each of which a node can answer in 
   });
   assert.deepEqual([...new Set(asked)], [1000, 1]);
 });
+
+// Bug 4066.
+test("so does one that looks up, beside callers that change its result and a key that it reads later", async () => {
+  cluster.run("index", "create", "by-depot", "--prefix", "truck/", "--on", "depot");
+  let n = 0;
+  const arrive = () => db.txn({ writes: [{ put: { key: `truck/${n++ % 50}`, value: '{"depot":7}' } }, { add: { key: "arrivals", delta: 1 } }] });
+  const writes = await beside(arrive, () => db.update(async (tx) => {
+    await tx.lookup({ index: "by-depot", equals: [7n] });
+    await sleep(100);
+    tx.put("arrivals", String((await count(tx, "arrivals")) + 1));
+  }));
+  assert.equal(await count(db, "arrivals"), writes + 1);
+});

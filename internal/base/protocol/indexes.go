@@ -11,3 +11,6 @@ const BusyLookups Feature = V8
 
 // LookupChecksums lets nodes put a checksum in a lookup's next and read. An earlier node would refuse those when they come back.
 const LookupChecksums Feature = V8
+
+// LockedLookups lets a request for locks carry lookups. An earlier node would refuse the commit, whose time has then moved on from theirs.
+const LockedLookups Feature = V8

@@ -38,7 +38,6 @@ type write struct {
 type read struct {
 	keyFields
 	spanFields
-	// Lookup is only a transaction's.
 	Lookup *string `json:"lookup"`
 }
 
@@ -141,13 +140,7 @@ func readTxnPiece(r io.Reader) (*api.TxnRequest, error) {
 		req.Writes = append(req.Writes, p.write(w))
 	}
 	req.Gets = p.keys(in.Get)
-	req.ReadKeys, req.ReadSpans = p.reads(slices.DeleteFunc(in.Reads, func(r read) bool {
-		alone := r.Lookup != nil && reflect.DeepEqual(r, read{Lookup: r.Lookup})
-		if alone {
-			req.ReadLookups = append(req.ReadLookups, *r.Lookup)
-		}
-		return alone
-	}))
+	req.ReadKeys, req.ReadSpans, req.ReadLookups = p.reads(in.Reads)
 	return req, p.err
 }
 
@@ -158,10 +151,12 @@ func (p *parser) keys(fields []keyFields) (keys [][]byte) {
 	return keys
 }
 
-func (p *parser) reads(reads []read) (keys [][]byte, spans []*api.KeySpan) {
+func (p *parser) reads(reads []read) (keys [][]byte, spans []*api.KeySpan, lookups []string) {
 	for _, read := range reads {
 		key, s := p.bytes("key", read.Key, read.KeyBase64), p.span(read.spanFields)
 		switch {
+		case read.Lookup != nil && key == nil && reflect.ValueOf(read.spanFields).IsZero():
+			lookups = append(lookups, *read.Lookup)
 		case read.Lookup != nil:
 			p.fail(`a "lookup" is one of a transaction's "reads" by itself`)
 		case key == nil:
@@ -172,7 +167,7 @@ func (p *parser) reads(reads []read) (keys [][]byte, spans []*api.KeySpan) {
 			keys = append(keys, key)
 		}
 	}
-	return keys, spans
+	return keys, spans, lookups
 }
 
 func (p *parser) condition(c condition) *api.TxnRequest_Condition {

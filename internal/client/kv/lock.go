@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
+	"github.com/tallowmere/waybill/internal/base/protocol"
 	"github.com/tallowmere/waybill/internal/base/span"
 )
 
@@ -26,7 +27,12 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 			return nil, err
 		}
 	}
-	reads, err := taggedReads(req.ReadKeys, req.ReadSpans)
+	entries, err := db.heldEntries(ctx, slices.Concat(req.RenewLookups, req.ReleaseLookups))
+	if err != nil {
+		return nil, err
+	}
+	named = append(named, entries...)
+	reads, err := db.readsBeforeLock(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -42,16 +48,18 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 	setClaim(&tx.claim, req.Owner)
 	tx.snapshot.at, tx.snapshot.reads = req.ReadTimestamp, reads
 	switch {
-	case len(req.Renew) > 0:
+	case renews(req):
 		slices.SortFunc(named, bytes.Compare)
 		db.renewLocks(ctx, tx.lockOwner, named)
 		return &api.LockResponse{}, nil
-	case len(req.Release) > 0:
+	case releases(req):
 		tx.locked = named
 		tx.Rollback()
 		return &api.LockResponse{}, nil
 	case req.Scan != nil:
 		err = tx.lockScan(req.Scan)
+	case req.Lookup != nil:
+		err = tx.lockLookup(req.Lookup)
 	default:
 		err = tx.inOneRun(func() error { return tx.lockKeys(named) })
 	}
@@ -61,9 +69,34 @@ func (db *DB) Lock(ctx context.Context, req *api.LockRequest) (*api.LockResponse
 	}
 	resp := &api.LockResponse{ReadTimestamp: tx.snapshot.at, Stamp: db.router.Stamp(tx.snapshot.run)}
 	for _, key := range slices.Concat(tx.locked, tx.scanned) {
-		resp.Held = append(resp.Held, keys.Bare(key))
+		if keys.IsEntry(key) {
+			resp.HeldLookups = append(resp.HeldLookups, db.toText(nil, key))
+		} else {
+			resp.Held = append(resp.Held, keys.Bare(key))
+		}
 	}
 	return resp, nil
+}
+
+func renews(req *api.LockRequest) bool   { return len(req.Renew)+len(req.RenewLookups) > 0 }
+func releases(req *api.LockRequest) bool { return len(req.Release)+len(req.ReleaseLookups) > 0 }
+
+// readsBeforeLock returns what the run has read so far.
+func (db *DB) readsBeforeLock(ctx context.Context, req *api.LockRequest) ([]*wire.Span, error) {
+	if (req.Lookup != nil || len(req.ReadLookups) > 0) && !db.locksLookups() {
+		return nil, protocol.LockedLookups.Require("a lock with a lookup", protocol.V7)
+	}
+	reads, err := taggedReads(req.ReadKeys, req.ReadSpans)
+	if err != nil {
+		return nil, err
+	}
+	txn := &wire.Txn{ReadTimestamp: req.ReadTimestamp, Reads: reads}
+	err = db.addLookups(ctx, txn, req.ReadLookups, true)
+	return txn.Reads, err
+}
+
+func (db *DB) locksLookups() bool {
+	return db.Indexes != nil && db.Indexes.AllHave(protocol.LockedLookups)
 }
 
 // lockKeys is GetManyForUpdate without the values, for which the node may have no room.
@@ -130,17 +163,19 @@ func checkOwner(owner *api.LockOwner) error {
 
 func checkLock(req *api.LockRequest) error {
 	asked := 0
-	for _, given := range []bool{len(req.Keys) > 0, req.Scan != nil, len(req.Renew) > 0, len(req.Release) > 0} {
+	for _, given := range []bool{len(req.Keys) > 0, req.Scan != nil, req.Lookup != nil, renews(req), releases(req)} {
 		if given {
 			asked++
 		}
 	}
 	switch {
 	case asked != 1:
-		return api.Errorf(api.Code_INVALID, "give exactly one of keys, scan, renew and release")
+		return api.Errorf(api.Code_INVALID, "give exactly one of keys, scan, lookup, renew and release")
 	case req.Scan.GetAsOf() != 0:
 		return api.Errorf(api.Code_INVALID, "a scan that is locked takes no as_of; give read_timestamp")
-	case req.ReadTimestamp == 0 && len(req.ReadKeys)+len(req.ReadSpans) > 0:
+	case req.Lookup.GetAsOf() != 0 || len(req.Lookup.GetPending()) > 0:
+		return api.Errorf(api.Code_INVALID, "a lookup that is locked takes no as_of and no pending writes")
+	case req.ReadTimestamp == 0 && len(req.ReadKeys)+len(req.ReadSpans)+len(req.ReadLookups) > 0:
 		return errUnpairedReads
 	}
 	return checkOwner(req.Owner)

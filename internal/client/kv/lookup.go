@@ -166,19 +166,16 @@ func (l *txLookup) stopAt(read *wire.Span, entry []byte) {
 
 // fetch is Tx.read for a page.
 func (l *txLookup) fetch() (page *wire.IndexPage, err error) {
-	tx, s, q := l.tx, &l.tx.snapshot, l.query
+	tx, s := l.tx, &l.tx.snapshot
 	if err := tx.confirm(); err != nil {
 		return nil, err
 	}
 	err = tx.inOneRun(func() (err error) {
-		q.InTxn, q.Timestamp, q.Run, q.Limit, q.Fresh = true, s.at, s.stamp(), uint32(min(l.left, lookupPageRows)), nil
-		for _, fresh := range s.fresh {
-			q.Fresh = append(q.Fresh, wire.NewSpan(fresh))
+		page, err = l.readPage()
+		if err == nil && tx.locksAll() {
+			page, err = l.lockRows(page)
 		}
-		if page, err = tx.db.LookupPage(tx.ctx, q); err != nil {
-			return err
-		}
-		return tx.moveUp(page.Timestamp)
+		return err
 	})
 	if api.HasCode(err, api.Code_NOT_COVERED) {
 		err = api.Errorf(api.Code_CONFLICT, "the transaction's snapshot cannot be read: %v", err)
@@ -191,6 +188,29 @@ func (l *txLookup) fetch() (page *wire.IndexPage, err error) {
 		}
 	}
 	return page, err
+}
+
+// readPage moves the snapshot up to the page's time. If that fails, it still returns the page.
+func (l *txLookup) readPage() (*wire.IndexPage, error) {
+	tx, s, q := l.tx, &l.tx.snapshot, l.query
+	q.InTxn, q.Timestamp, q.Run, q.Limit, q.Fresh = true, s.at, s.stamp(), uint32(min(l.left, lookupPageRows)), nil
+	for _, fresh := range s.fresh {
+		q.Fresh = append(q.Fresh, wire.NewSpan(fresh))
+	}
+	if tx.locksAll() {
+		tx.ownLocks()
+		tx.claim.Several = true
+		q.LockOwner, q.Claim = tx.lockOwner, tx.claim.CloneVT()
+	}
+	page, err := tx.db.LookupPage(tx.ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range page.Held {
+		tx.scanned = append(tx.scanned, key)
+		tx.renewal.add(tx.lockOwner, key)
+	}
+	return page, tx.moveUp(page.Timestamp)
 }
 
 // withRowsForEntries puts the keys of indexes in place of their entries. A time that is fresh for the one is so for the other.

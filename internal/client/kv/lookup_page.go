@@ -116,6 +116,11 @@ type pager struct {
 	fresh                        map[string]bool
 	// entriesAt, in a standby, is when the entries are read.
 	entriesAt hlc.Timestamp
+	// owner, unless zero, locks the entries. held has a key in each of the ranges in which it has, and heldBound is the far end of the last.
+	owner     uint64
+	claim     *wire.Claim
+	held      [][]byte
+	heldBound []byte
 }
 
 func (p *pager) page(ctx context.Context, inTxn bool) (*wire.IndexPage, error) {
@@ -125,6 +130,9 @@ func (p *pager) page(ctx context.Context, inTxn bool) (*wire.IndexPage, error) {
 		goesOn := err == nil && !inTxn && !p.certain && len(page.Resume) > 0 && len(page.Rows) < p.limit
 		mustBeCertain := goesOn || errors.Is(err, errUncertain)
 		if !mustBeCertain && !errors.Is(err, errMovedUp) {
+			if err == nil {
+				page.Held = p.held
+			}
 			return page, err
 		}
 		lookupMoved.Hit()
@@ -156,6 +164,10 @@ func (db *DB) newPager(ctx context.Context, q *wire.IndexQuery, record *wire.Ind
 	p.certain = !p.moves || q.Timestamp != 0 && len(spansOf(q.Fresh).Gaps(p.index.Rows())) == 0
 	if q.InTxn && p.at != 0 {
 		p.at = max(p.at, record.WholeFrom)
+	}
+	if q.InTxn && q.LockOwner != 0 {
+		// A lock is no use on stale entries, so a locking page is never certain.
+		p.owner, p.claim, p.certain = q.LockOwner, q.Claim, false
 	}
 	return p, nil
 }
@@ -254,6 +266,7 @@ func (p *pager) scanEntries(ctx context.Context, s span.Span, limit int) (*wire.
 			scan.OfRows = append(scan.OfRows, wire.NewSpan(own))
 		}
 	}
+	scan.LockOwner, scan.Claim = p.owner, p.claim
 	if !p.certain && !p.entriesFresh {
 		scan.UncertainUntil = hlc.Max
 	}
@@ -262,10 +275,11 @@ func (p *pager) scanEntries(ctx context.Context, s span.Span, limit int) (*wire.
 		return nil, err
 	}
 	if resp.Uncertain {
-		p.entriesFresh = true
+		p.entriesFresh = p.owner == 0
 		return nil, cmp.Or(p.moveUpFor(ctx, p.entries), errMovedUp)
 	}
 	p.at = cmp.Or(p.at, resp.Timestamp)
+	p.noteLock(s, resp)
 	return resp, nil
 }
 

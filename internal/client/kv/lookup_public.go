@@ -101,14 +101,15 @@ func rowsOf(found []foundRow) (rows []*wire.Row) {
 }
 
 // addLookups takes the reads that forTxn gave. The text is the caller's to change, so each read is checked as if it had been named.
-func (db *DB) addLookups(ctx context.Context, txn *wire.Txn, reads []string) error {
+// moved says that locks may have raised the read timestamp since, which they do only while all reads hold.
+func (db *DB) addLookups(ctx context.Context, txn *wire.Txn, reads []string, moved bool) error {
 	for _, text := range reads {
 		bare, whole := withoutChecksum(nil, text)
 		page := wire.DecodeLookupRead(bare)
 		if !whole || page == nil {
 			return errBadRead
 		}
-		if page.ReadTimestamp < txn.ReadTimestamp {
+		if page.ReadTimestamp < txn.ReadTimestamp && !moved {
 			return api.Errorf(api.Code_INVALID, "a lookup was read as of %d, before the transaction's read timestamp", page.ReadTimestamp)
 		}
 		for _, read := range page.Reads {

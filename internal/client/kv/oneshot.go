@@ -30,7 +30,7 @@ func (db *DB) ExecWithin(ctx context.Context, req *api.TxnRequest, room uint32) 
 	}
 	txn, err := taggedTxn(req)
 	if err == nil {
-		err = db.addLookups(ctx, txn, req.ReadLookups)
+		err = db.addLookups(ctx, txn, req.ReadLookups, req.LockOwner != nil && db.locksLookups())
 	}
 	if err != nil {
 		return nil, err

@@ -81,6 +81,7 @@ func (db *DB) renew(ctx context.Context, atMost time.Duration) *renewal {
 
 // renewLocks sends one request to each range that has some of the keys, which are sorted.
 func (db *DB) renewLocks(ctx context.Context, owner uint64, keys [][]byte) {
+	keys = db.keepAtNode(ctx, keys, owner, nil)
 	groups, _ := db.byRange(ctx, keys) // A lost lock costs a run at most.
 	get := &wire.Get{Renews: owner}
 	_ = inParallel(ctx, len(groups), fanOut, func(ctx context.Context, i int) error {

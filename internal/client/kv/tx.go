@@ -42,7 +42,7 @@ type Tx struct {
 
 	lockOwner uint64
 	locked    [][]byte
-	// scanned has a key from each page that a scan has locked.
+	// scanned has a key from each page that a scan or a lookup has locked.
 	scanned [][]byte
 	// urgent is set once others are known to queue for one of the transaction's locks.
 	urgent bool
@@ -357,6 +357,7 @@ func (db *DB) unlock(ctx context.Context, locked [][]byte, unlock *wire.Unlock, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, unlockTimeout)
 	defer cancel()
+	locked = db.keepAtNode(ctx, locked, 0, unlock)
 	return inParallel(ctx, len(locked), fanOut, func(ctx context.Context, i int) error {
 		_, err := db.router.Do(ctx, &wire.Request{Key: locked[i], Urgent: urgent, Unlock: unlock})
 		return err

@@ -80,8 +80,8 @@ func (s *txScan) stopAt(read *wire.Span, key []byte) {
 	}
 }
 
-// locks reports whether the transaction has lost so often that it keeps others from writing what it scans (X10).
-func (s *txScan) locks() bool { return s.tx.contested != nil && s.tx.contested.all }
+// locks reports whether the transaction keeps others from writing what it scans (X10).
+func (s *txScan) locks() bool { return s.tx.locksAll() }
 
 func (s *txScan) pageRequest(at, uncertainUntil hlc.Timestamp) *wire.Request {
 	req := s.request(at, uncertainUntil)

@@ -214,6 +214,11 @@ func (h *holding) lock(ctx context.Context, req *api.LockRequest) (*api.LockResp
 				return nil, err
 			}
 		}
+		if req.Lookup != nil {
+			if err := pages.take(ctx, admission.Finishing, lookupCost, 0); err != nil {
+				return nil, err
+			}
+		}
 		return h.db.Lock(ctx, req)
 	})
 }

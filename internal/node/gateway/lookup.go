@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/waybill/internal/client/apijson"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/network/account"
+	"github.com/tallowmere/waybill/internal/network/auth"
 )
 
 // lookupCost is what a page of a lookup may hold: its rows, the last of which may be large, and those that it is looking at.
@@ -22,6 +23,11 @@ type lookups struct {
 }
 
 func (s lookups) Page(ctx context.Context, q *wire.IndexQuery) (*wire.IndexPage, error) {
+	if q.LockOwner != 0 { // Locks hold up writers.
+		if err := auth.CallerOf(ctx).May(auth.Write, auth.NoKeys); err != nil {
+			return nil, auth.Report(ctx, err)
+		}
+	}
 	return lookupPage(ctx, holdingOf(ctx), q.Timestamp != 0 && q.InTxn, func(ctx context.Context) (*wire.IndexPage, error) { return s.db.LookupPage(ctx, q) })
 }
 
@@ -29,6 +35,12 @@ func (s lookups) Refresh(ctx context.Context, req *wire.RefreshLookup) (*wire.Re
 	ctx, cancel := withDeadline(ctx)
 	defer cancel()
 	return &wire.RefreshLookupResponse{}, s.db.RefreshLookup(ctx, req)
+}
+
+func (s lookups) Keep(ctx context.Context, req *wire.KeepLookups) (*wire.KeepLookupsResponse, error) {
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	return &wire.KeepLookupsResponse{}, s.db.KeepLookups(ctx, req)
 }
 
 func (s *service) Lookup(ctx context.Context, req *api.LookupRequest) (*api.LookupResponse, error) {

@@ -38,7 +38,7 @@ func visitKeys(m protoreflect.Message, visit func(needed auth.Role, reach span.S
 	switch known := m.Interface().(type) {
 	case *api.KeySpan:
 		return visit(needed, keys.UserSpan(known.GetFrom(), known.GetTo()))
-	case *wire.IndexQuery, *wire.RefreshLookup: // They name no keys. The lookup asks about those of their index.
+	case *wire.IndexQuery, *wire.RefreshLookup, *wire.KeepLookups: // They name no keys. The lookup asks about those of their index.
 		return nil
 	case *api.TxnRequest_Write:
 		needed = auth.Write

@@ -50,6 +50,7 @@ var rules = map[string]rule{
 	api.KV_Lookup_FullMethodName:        reading,
 	wire.Lookups_Page_FullMethodName:    reading,
 	wire.Lookups_Refresh_FullMethodName: reading,
+	wire.Lookups_Keep_FullMethodName:    writing,
 	api.KV_Changes_FullMethodName:       reading,
 	api.KV_Feed_FullMethodName:          reading,
 	api.KV_Count_FullMethodName:         reading,

@@ -148,36 +148,46 @@ class LockOwner(_message.Message):
     def __init__(self, id: _Optional[int] = ..., since: _Optional[int] = ..., conflicts: _Optional[int] = ..., several: bool = ...) -> None: ...
 
 class LockRequest(_message.Message):
-    __slots__ = ["keys", "owner", "read_keys", "read_spans", "read_timestamp", "release", "renew", "scan", "stamp"]
+    __slots__ = ["keys", "lookup", "owner", "read_keys", "read_lookups", "read_spans", "read_timestamp", "release", "release_lookups", "renew", "renew_lookups", "scan", "stamp"]
     KEYS_FIELD_NUMBER: _ClassVar[int]
+    LOOKUP_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
     READ_KEYS_FIELD_NUMBER: _ClassVar[int]
+    READ_LOOKUPS_FIELD_NUMBER: _ClassVar[int]
     READ_SPANS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     RELEASE_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_LOOKUPS_FIELD_NUMBER: _ClassVar[int]
     RENEW_FIELD_NUMBER: _ClassVar[int]
+    RENEW_LOOKUPS_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[bytes]
+    lookup: LookupRequest
     owner: LockOwner
     read_keys: _containers.RepeatedScalarFieldContainer[bytes]
+    read_lookups: _containers.RepeatedScalarFieldContainer[str]
     read_spans: _containers.RepeatedCompositeFieldContainer[KeySpan]
     read_timestamp: int
     release: _containers.RepeatedScalarFieldContainer[bytes]
+    release_lookups: _containers.RepeatedScalarFieldContainer[str]
     renew: _containers.RepeatedScalarFieldContainer[bytes]
+    renew_lookups: _containers.RepeatedScalarFieldContainer[str]
     scan: ScanRequest
     stamp: str
-    def __init__(self, owner: _Optional[_Union[LockOwner, _Mapping]] = ..., keys: _Optional[_Iterable[bytes]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., renew: _Optional[_Iterable[bytes]] = ..., release: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ...) -> None: ...
+    def __init__(self, owner: _Optional[_Union[LockOwner, _Mapping]] = ..., keys: _Optional[_Iterable[bytes]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_spans: _Optional[_Iterable[_Union[KeySpan, _Mapping]]] = ..., renew: _Optional[_Iterable[bytes]] = ..., release: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ..., lookup: _Optional[_Union[LookupRequest, _Mapping]] = ..., read_lookups: _Optional[_Iterable[str]] = ..., renew_lookups: _Optional[_Iterable[str]] = ..., release_lookups: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class LockResponse(_message.Message):
-    __slots__ = ["held", "read_timestamp", "stamp"]
+    __slots__ = ["held", "held_lookups", "read_timestamp", "stamp"]
     HELD_FIELD_NUMBER: _ClassVar[int]
+    HELD_LOOKUPS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     held: _containers.RepeatedScalarFieldContainer[bytes]
+    held_lookups: _containers.RepeatedScalarFieldContainer[str]
     read_timestamp: int
     stamp: str
-    def __init__(self, read_timestamp: _Optional[int] = ..., held: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ...) -> None: ...
+    def __init__(self, read_timestamp: _Optional[int] = ..., held: _Optional[_Iterable[bytes]] = ..., stamp: _Optional[str] = ..., held_lookups: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class LookupRequest(_message.Message):
     __slots__ = ["after", "as_of", "at_least", "below", "equals", "for_txn", "index", "limit", "pending", "reverse", "stamp"]
