@@ -40,6 +40,6 @@ var recoveryBugs = []bug{
 	{
 		"N5", "a recovered range shows rows that went back while their index serves",
 		[]edit{{"internal/node/rescue/share/carry.go", "if index.Rows().Overlaps(m.State.Range.Span()) {", "if false {"}},
-		"./test/sim", "TestRecoveryEndsOnlyTheIndexesOverItsRanges",
+		"./internal/node/rescue/share", "TestChangedRangeAwaitsOnlyTheIndexesOverItsRows",
 	},
 }

@@ -191,7 +191,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 		e.blob("bad.csv", "key,value\nb,1\nc\n"): "s3://test/bad.csv line 3",
 		"s3://test/bad":                          "there is no object at s3://test/bad",
 		good + ".missing":                        "good.csv.missing",
-		filepath.Dir(good):                       "cannot be read",
+		filepath.Dir(good):                       "is a directory",
 	} {
 		_, err := e.db.ImportFiles(e.ctx, []string{good, file}, waybill.ImportOptions{})
 		require.ErrorIs(t, err, waybill.ErrInvalid)
