@@ -40,6 +40,18 @@ func (s *Store) get(ctx context.Context, v *view, req *wire.Request) (*wire.Resp
 	return resp, err
 }
 
+// covers answers a refresh over no time, by which a client asks whether it could read some keys as of then.
+func covers(v *view, req *wire.Request) (*wire.Response, error) {
+	wanted := span.Key(req.Key)
+	if len(req.End) > 0 {
+		wanted = req.Span().Intersect(keys.Users)
+	}
+	if _, err := v.plan(req.Refresh.To, span.NewSet(wanted)); err != nil {
+		return nil, err
+	}
+	return &wire.Response{}, nil
+}
+
 func (s *Store) scan(ctx context.Context, v *view, req *wire.Request) (*wire.Response, error) {
 	scan, wanted := req.Scan, req.Span().Intersect(keys.Users)
 	plan, err := v.plan(scan.Timestamp, span.NewSet(wanted))

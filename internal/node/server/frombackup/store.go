@@ -130,10 +130,12 @@ func (s *Store) serve(ctx context.Context, req *wire.Request) (*wire.Response, e
 		// As in a standby, the present is no time of any clock.
 		now, err := s.backup.current().present()
 		return &wire.Response{Timestamp: now, Standby: true}, err
-	case req.Refresh != nil:
+	case req.Refresh != nil && req.Refresh.From != req.Refresh.To:
 		return nil, errMovedOn
 	case !keys.IsUser(req.Key):
 		return nil, ErrNoOrders
+	case req.Refresh != nil:
+		return s.backup.read(ctx, req.Refresh.To, func(v *view) (*wire.Response, error) { return covers(v, req) })
 	case req.Get != nil:
 		return s.backup.read(ctx, req.Get.Timestamp, func(v *view) (*wire.Response, error) { return s.get(ctx, v, req) })
 	case req.Scan != nil:
