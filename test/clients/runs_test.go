@@ -244,6 +244,27 @@ func rewrittenKey(s *stage) {
 	require.Equal(s, marked, s.stored("a"))
 }
 
+// Bug 4221: an add that cannot follow a put fails the transaction, though a later write would hide it.
+func overwrittenAdd(s *stage) {
+	if s.driver.http {
+		s.Skip("its transactions have no add")
+	}
+	addTo := func(counter string) error {
+		return s.once(func(r *run) error {
+			r.say("put", s.key("n"), []byte(counter))
+			r.say("adds", s.key("n"), 2)
+			return r.Put(s.key("n"), []byte("5"))
+		})
+	}
+	for _, counter := range []string{"text", "1_000", "7\n", "9223372036854775806", "-9223372036854775809"} {
+		require.Equal(s, "invalid", codeOf(addTo(counter)), counter)
+	}
+	s.requireNoRows()
+	for _, counter := range []string{"0", "+7", "0009223372036854775805", "-9223372036854775808"} {
+		require.NoError(s, addTo(counter), counter)
+	}
+}
+
 // Bug 1762: a key's adds count as one write.
 func manyAdds(s *stage) {
 	if s.driver.http {

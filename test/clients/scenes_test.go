@@ -50,6 +50,7 @@ func TestScenes(t *testing.T) {
 		"silent node": silentNode, "slow answers": slowAnswers, "long queue": longQueue, "large": large, "cancelled": cancelled,
 		"cut scan": cutScan, "cut feed": cutFeed, "follower's outage": followerOutage, "feed out of time": feedOutOfTime,
 		"shared buffers": sharedBuffers, "silent feed": silentFeed, "rewritten key": rewrittenKey, "many adds": manyAdds,
+		"overwritten add": overwrittenAdd,
 	})
 }
 

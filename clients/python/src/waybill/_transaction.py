@@ -13,6 +13,7 @@ from waybill import _data as data
 from waybill import _fork
 from waybill._api import batch_pb2, kv_pb2
 from waybill._calls import Calls, go_on, to_milliseconds
+from waybill._counters import Sums
 from waybill._errors import Code, WaybillError, invalid, leaves_doubt, note_doubt, passes, unknown_outcome
 from waybill._lookup import Where, take_page, to_lookup
 from waybill._stream import Stream
@@ -60,6 +61,7 @@ class Run:
         self._txn_id = ""
         self._lock = threading.RLock()  # for all below
         self._unsent: dict[bytes, list[kv_pb2.TxnRequest.Write]] = {}
+        self._sums = Sums()
         self._first_written: bytes | None = None
         self._under_way, self._ended = 0, False
         # Whatever the function makes of a failure, the run cannot commit after it. Only a failure that is noted here can
@@ -111,6 +113,7 @@ class Run:
             if not message.key:
                 raise invalid("a key cannot be empty")
             with self._lock:
+                self._sums.note(message)
                 self._first_written = self._first_written or message.key
                 of_key = self._unsent.setdefault(message.key, [])
                 if not isinstance(write, data.Add):

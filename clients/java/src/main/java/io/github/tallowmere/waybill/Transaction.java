@@ -26,6 +26,7 @@ public final class Transaction extends Writer<Transaction> {
 
   private final Session session;
   private final Map<ByteString, List<Kv.TxnRequest.Write>> unsent = new LinkedHashMap<>();
+  private final Sums sums = new Sums();
   private final AtomicInteger underWay = new AtomicInteger();
   private ByteString firstWritten;
   private String id = "";
@@ -104,6 +105,7 @@ public final class Transaction extends Writer<Transaction> {
       if (session.readOnly || write.getKey().isEmpty()) {
         throw WaybillException.invalid(session.readOnly ? "the transaction is read-only; use update to write" : "a key cannot be empty");
       }
+      sums.note(write);
       var ofKey = unsent.computeIfAbsent(write.getKey(), key -> new ArrayList<>(1));
       if (write.getKind() != Kv.TxnRequest.Write.Kind.ADD) {
         ofKey.clear();
