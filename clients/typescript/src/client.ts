@@ -161,10 +161,18 @@ export class Client {
    */
   async update<T>(run: (tx: Transaction) => T | Promise<T>, options: CallOptions = {}): Promise<{ value: T; timestamp: Timestamp }> {
     const deadline = this.transport.deadline(options);
+    // A cluster that takes no writes checks no reads either. A snapshot that begins at its present needs no check.
+    let fresh = false;
     for (const contention = new Contention(this.transport, deadline); ; ) {
-      const [snapshot, locks] = [new Snapshot(this.transport), contention.begin()];
+      const snapshot = new Snapshot(this.transport);
+      if (fresh) await snapshot.fixNow(deadline);
+      const locks = contention.begin();
       const attempt = new Attempt(snapshot, deadline, locks);
-      const ended = await this.runOnce(run, attempt, locks, deadline).finally(() => locks?.release());
+      const ended = await this.runOnce(run, attempt, locks, deadline, fresh).finally(() => locks?.release());
+      if (ended === "unchecked") {
+        fresh = true;
+        continue;
+      }
       if (!(ended instanceof WaybillError)) return ended;
       contention.lost(snapshot.at, attempt.written);
       if (!(await deadline.backOff())) throw deadline.blame(new WaybillError({ code: "unavailable", message: `the time is up, and the last run ended so: ${ended.message}` }));
@@ -203,8 +211,8 @@ export class Client {
     return (await this.transport.ask("/v1/txn/status", { id }, deadline, { idSpace: await this.transport.idSpace(true, deadline) })) as Outcome;
   }
 
-  /** Runs the function and commits. An error that calls for another run is returned, not thrown. */
-  private async runOnce<T>(run: (tx: Transaction) => T | Promise<T>, attempt: Attempt, locks: Locks | undefined, deadline: Deadline) {
+  /** Runs the function and commits. An error that calls for another run is returned, not thrown, as is "unchecked" if the cluster checks no reads. */
+  private async runOnce<T>(run: (tx: Transaction) => T | Promise<T>, attempt: Attempt, locks: Locks | undefined, deadline: Deadline, fresh: boolean) {
     let value: T;
     try {
       value = await run(attempt);
@@ -214,28 +222,35 @@ export class Client {
         attempt.end();
         return new WaybillError({ code: "conflict", message: `the transaction's snapshot cannot be read: ${attempt.uncovered.message}` });
       }
-      if (!(await this.overtaken(attempt, deadline, error))) throw error;
+      const request = attempt.end();
+      const verdict = fresh ? "held" : await this.checkReads(request, deadline, error);
+      if (verdict === "held") throw error;
+      if (verdict === "unchecked") return verdict;
       return new WaybillError({ code: "conflict", message: "the function failed on rows that have changed since, and there is no time to run it again" });
     }
     const request = attempt.end();
     if (!request) return { value, timestamp: (await this.transport.ask("/v1/now", {}, deadline)).timestamp as Timestamp };
+    const onlyRead = attempt.written.size === 0;
+    if (onlyRead && fresh) return { value, timestamp: request.read_timestamp as Timestamp };
     try {
       const { timestamp } = await this.commit(undefined, request, deadline, locks?.ownerForCommit());
       locks?.committed();
       return { value, timestamp };
     } catch (error) {
+      if (onlyRead && hasCode(error, "read_only")) return "unchecked";
       if (!hasCode(error, "conflict", "aborted", "not_covered")) throw error;
       return error as WaybillError;
     }
   }
 
   /** A snapshot may lack an acknowledged commit until its reads are checked, so a function's error may rest on old rows. */
-  private async overtaken(attempt: Attempt, deadline: Deadline, cause: unknown): Promise<boolean> {
-    const { reads, read_timestamp, stamp } = attempt.end() ?? {};
-    if (!reads) return false;
-    return this.transport.ask("/v1/txn", { reads, read_timestamp, stamp }, deadline).then(() => false, (error: unknown) => {
+  private async checkReads(request: Json | undefined, deadline: Deadline, cause: unknown): Promise<"held" | "overtaken" | "unchecked"> {
+    const { reads, read_timestamp, stamp } = request ?? {};
+    if (!reads) return "held";
+    return this.transport.ask("/v1/txn", { reads, read_timestamp, stamp }, deadline).then(() => "held", (error: unknown) => {
       if (!(error instanceof WaybillError)) throw error;
-      if (hasCode(error, "conflict", "not_covered")) return true;
+      if (hasCode(error, "conflict", "not_covered")) return "overtaken";
+      if (hasCode(error, "read_only")) return "unchecked";
       // The check writes nothing, so it leaves no doubt.
       const code = passes(error) || error.code === "too_old" ? "unavailable" : error.code;
       throw Object.assign(new WaybillError({ code, message: `the function failed, and its reads could not be checked: ${error.message}` }), { cause });
