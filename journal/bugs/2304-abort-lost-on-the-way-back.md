@@ -7,6 +7,6 @@ with the old program on all three nodes, and in two of three mixes. Without the 
 
 **Fix.** Until the upgrade is finished, an abort writes the marker before it ends. Nothing here reads it, and storage that is down delays the abort by 3 s and leaves a warning.
 
-**Left.** The old program can still commit the import if there is no backup, if the storage was down, or if the abort came after `upgrade finish`. Only its own code runs then.
+**Left.** The old program can still commit the import if there is no backup, if the storage was down, or if the abort came after `upgrade finish`. Only its own code runs then. [4245](4245-abort-after-the-upgrade.md) has since closed the third case.
 
 **Test.** `TestAbortIsLeftForTheLastReleaseUntilTheUpgradeIsFinished`.

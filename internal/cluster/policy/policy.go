@@ -10,7 +10,6 @@ import (
 	"context"
 
 	"github.com/tallowmere/waybill/api/wire"
-	"github.com/tallowmere/waybill/internal/base/keys"
 	"github.com/tallowmere/waybill/internal/client/kv"
 	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/cluster/member"
@@ -19,7 +18,7 @@ import (
 const version = 1
 
 // Key returns the key of the policy's row.
-func Key() []byte { return keys.System("policy", []byte("current")) }
+func Key() []byte { return systable.PolicyKey() }
 
 // Gossip gives the newest policy that a node has heard of, or nil. It carries only what has committed, so it is
 // ahead of the row only if that has lost changes, as in a recovery. Nodes follow it, so it then stands for the row.

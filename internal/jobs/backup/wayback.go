@@ -5,24 +5,26 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/base/panics"
 	"github.com/tallowmere/waybill/internal/base/protocol"
+	"github.com/tallowmere/waybill/internal/client/systable"
 	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 // markWithin is how long storage that is down may hold up an abort.
 const markWithin = 3 * time.Second
 
-// MarkAborted tells the cluster's backups of an abort while its upgrade is unfinished. The way back may be taken with disks
-// from before the abort, and a program of protocol 6 has no other witness of it (I9). Storage that is down fails no abort.
+// MarkAborted tells the cluster's backups of the abort of an import that began before its upgrade was finished. The way back may be taken
+// with disks from then, and a program of protocol 6 has no other witness of the abort (I9). Storage that is down fails no abort.
 func (s *Service) MarkAborted(ctx context.Context, id uint64) {
-	if finished, _ := s.cfg.Has(ctx, protocol.Feature(protocol.V7)); finished {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, markWithin)
 	defer cancel()
+	if finished, _ := s.cfg.Has(ctx, protocol.Feature(protocol.V7)); finished && !s.mayPrecedeFinish(ctx, id) {
+		return
+	}
 	urls, err := s.urlsWritten(ctx)
 	var marking panics.Group
 	for url := range urls {
@@ -40,6 +42,17 @@ func (s *Service) MarkAborted(ctx context.Context, id uint64) {
 	if err != nil {
 		s.cfg.Logger.Warn("a backup lacks this abort, so start no earlier release on disks from before it", "job", strconv.FormatUint(id, 10), "error", err)
 	}
+}
+
+// mayPrecedeFinish reports whether a job may have begun before the cluster's version last rose. That time is not recorded,
+// but the row that has the version was last written then or later.
+func (s *Service) mayPrecedeFinish(ctx context.Context, id uint64) bool {
+	j, err := s.cfg.Jobs.Get(ctx, id)
+	if err != nil {
+		return !api.HasCode(err, api.Code_NOT_FOUND)
+	}
+	row, err := s.cfg.DB.Get(ctx, systable.PolicyKey(), 0)
+	return err != nil || j.Created <= row.GetTimestamp()
 }
 
 // urlsWritten returns the URLs that have the cluster's backups, with those whose first one is under way.
