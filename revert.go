@@ -3,9 +3,11 @@ package waybill
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/client/route"
 	"github.com/tallowmere/waybill/internal/jobs/importer/source"
 )
 
@@ -25,6 +27,13 @@ type Reverted struct {
 	Timestamp Timestamp `json:"timestamp,omitempty"`
 }
 
+// RevertOption changes which times a revert takes.
+type RevertOption int
+
+// RevertUnproven takes a time from before a stop of all nodes, or a recovery of the keys. If disks were put back or writes
+// lost then, the span gets the state that the cluster has now for that time, which it may never have had.
+const RevertUnproven RevertOption = 1
+
 // Revert gives every key of the span that has changed since to the state that it had then, all at one timestamp.
 // It is serializable: at that timestamp the span is exactly as it was then, whatever is written meanwhile. It writes new
 // versions, so history stays and a revert can itself be reverted.
@@ -32,10 +41,16 @@ type Reverted struct {
 // Up to 4 MiB and 20,000 rows of changes are a transaction, which fails with [ErrConflict] if other writers keep getting
 // ahead of it. A larger revert is an import, as is one whose index entries are too many,
 // and until that is decided, writes to the span fail with [ErrSpanBusy].
-func (db *DB) Revert(ctx context.Context, s Span, to Timestamp) (Reverted, error) {
+//
+// It fails with [ErrNotCovered] if all nodes have been down since that time, or the keys were recovered: see [RevertUnproven].
+func (db *DB) Revert(ctx context.Context, s Span, to Timestamp, options ...RevertOption) (Reverted, error) {
+	pinned, err := db.proveRevert(ctx, s, to, options)
+	if err != nil {
+		return Reverted{}, err
+	}
 	tooLarge := errors.New("too large for a transaction")
 	many := false
-	writes, at, err := db.kv.Revert(ctx, s.tagged(), uint64(to), func(rows, bytes int) error {
+	writes, at, err := db.kv.Revert(pinned, s.tagged(), uint64(to), func(rows, bytes int) error {
 		many = rows >= revertFewRows
 		if bytes > revertTxnBytes || rows > revertTxnRows || source.Forced(ctx) {
 			return tooLarge
@@ -57,14 +72,28 @@ func (db *DB) Revert(ctx context.Context, s Span, to Timestamp) (Reverted, error
 }
 
 // PreviewRevert returns what Revert would write, and changes nothing.
-func (db *DB) PreviewRevert(ctx context.Context, s Span, to Timestamp) (would Reverted, _ error) {
-	err := db.kv.Undo(ctx, s.tagged(), uint64(to), 0, func(w *wire.Write) error {
+func (db *DB) PreviewRevert(ctx context.Context, s Span, to Timestamp, options ...RevertOption) (would Reverted, _ error) {
+	pinned, err := db.proveRevert(ctx, s, to, options)
+	if err != nil {
+		return Reverted{}, err
+	}
+	err = db.kv.Undo(pinned, s.tagged(), uint64(to), 0, func(w *wire.Write) error {
 		if w != nil {
 			would.count(w)
 		}
 		return nil
 	})
 	return would, err
+}
+
+// proveRevert returns a context whose reads as of to give the state that the span had then, or fail.
+func (db *DB) proveRevert(ctx context.Context, s Span, to Timestamp, options []RevertOption) (context.Context, error) {
+	if slices.Contains(options, RevertUnproven) {
+		return ctx, nil
+	}
+	given, _ := db.given.find(to)
+	proven, err := db.kv.ProveTime(ctx, s.tagged(), uint64(to), given)
+	return route.WithPin(ctx, route.NewPin(proven)), err
 }
 
 func (r *Reverted) count(w *wire.Write) {

@@ -72,7 +72,7 @@ func (c *client) revertUnderWrites(ctx context.Context) {
 		as = source.Force(ctx)
 		c.Before(Moment{Step: Decision, Key: yard.From})
 	}
-	reverted, err := c.db.Revert(as, spanOf(yard), asOf)
+	reverted, err := c.db.Revert(as, spanOf(yard), asOf, waybill.RevertUnproven) // All nodes may stop meanwhile.
 	c.end(op, reverted.Timestamp, err)
 	if err == nil {
 		op.Written = new(reverted.Puts + reverted.Deletes)

@@ -83,7 +83,7 @@ func (c *client) revertAs(ctx context.Context, kind history.Kind, name string) {
 		c.Before(Moment{Step: Decision, Key: p})
 	}
 	writes := []history.Write{put(fill, "changed", 0), put(fill, "deleted", 1), {Verb: history.Delete, Key: p + "added"}}
-	reverted, err := c.db.Revert(ctx, waybill.Prefix(p), before)
+	reverted, err := c.db.Revert(ctx, waybill.Prefix(p), before, waybill.RevertUnproven) // All nodes may stop meanwhile.
 	c.end(op, reverted.Timestamp, err)
 	// Its values were committed before, so only a revert that applied may list them.
 	if err == nil {

@@ -156,8 +156,10 @@ func TestFirstCallAfterAStopOfAllNodesBelongsToTheNewRun(t *testing.T) {
 			"scan":     func(ctx context.Context) error { return lastError(s.db.Scan(ctx, waybill.Span{})) },
 			"count":    func(ctx context.Context) error { return failureOf(s.db.Count(ctx, waybill.Span{})) },
 			"the past": func(ctx context.Context) error { return failureOf(s.db.AsOf(at).Get(ctx, []byte("a"))) },
-			"revert":   func(ctx context.Context) error { return failureOf(s.db.Revert(ctx, waybill.Span{}, at)) },
-			"now":      func(ctx context.Context) error { return failureOf(s.db.AsOf(s.now()).Get(ctx, []byte("a"))) },
+			"revert": func(ctx context.Context) error {
+				return failureOf(s.db.Revert(ctx, waybill.Span{}, at, waybill.RevertUnproven))
+			},
+			"now": func(ctx context.Context) error { return failureOf(s.db.AsOf(s.now()).Get(ctx, []byte("a"))) },
 		} {
 			s.powerCut()
 			assert.NoError(t, call(s.within(patience)), name)

@@ -9,7 +9,9 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/hlc"
+	"github.com/tallowmere/waybill/internal/base/run"
 	"github.com/tallowmere/waybill/internal/base/span"
+	"github.com/tallowmere/waybill/internal/client/route"
 )
 
 // A revert yields to its span's writers once it has lost so many runs, and tried for so long. The later runs lock the span.
@@ -53,6 +55,36 @@ func (db *DB) Revert(ctx context.Context, s span.Span, to hlc.Timestamp, fits fu
 		})
 	})
 	return writes, at, err
+}
+
+// ProveTime fails unless the state that a span has for a time is the one that it had then. given is the run that gave the time, or
+// zero if that is unknown. It returns the run in which this holds, to which the reads as of the time must be pinned.
+func (db *DB) ProveTime(ctx context.Context, s span.Span, at hlc.Timestamp, given run.ID) (run.ID, error) {
+	if err := checkSpan(s); err != nil || s.Empty() || at == 0 {
+		return 0, err
+	}
+	asking, moved, cancel := db.whileMoving(route.WithPin(ctx, route.NewPin(given)))
+	defer cancel()
+	// A range judges the time of an empty refresh as that of a transaction which reads on.
+	ask := func(span.Span) *wire.Request {
+		return &wire.Request{Refresh: &wire.Refresh{From: at, To: at}, Run: uint64(given)}
+	}
+	proven, err := db.router.RunOf(asking, func(ctx context.Context) error {
+		return db.router.Each(ctx, s, 1, ask, func(span.Span, *wire.Response) error {
+			moved()
+			return nil
+		})
+	})
+	if !api.HasCode(err, api.Code_NOT_COVERED) && !api.HasCode(err, api.Code_CONFLICT) {
+		return proven, err
+	}
+	// Taking the risk is no way on if the time cannot be read at all.
+	if err := db.checkCovered(ctx, s, at); err != nil {
+		return 0, err
+	}
+	return 0, api.Errorf(api.Code_NOT_COVERED, "the time %s is not proven: all nodes have been down since, or some of these keys were recovered, "+
+		"so the cluster may lack writes from before then. If it has lost none, or you want the state that it has now for that time, "+
+		"revert with --unproven (in Go, RevertUnproven)", hlc.Format(at))
 }
 
 // whileMoving returns a context that ends once moved has not been called for the time that a page of a scan has.

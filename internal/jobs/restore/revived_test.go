@@ -343,7 +343,7 @@ func TestRecoveryRevivesNoWriteThatWasCalledAborted(t *testing.T) {
 func TestPlanNamesATimeBeforeAnyWriteThatItMayRevive(t *testing.T) {
 	t.Parallel()
 	c, plan := recoverAbortedWrite(t, keepPartial)
-	_, err := c.db.Revert(c.patience(), waybill.Span{}, waybill.Timestamp(plan.Whole))
+	_, err := c.db.Revert(c.patience(), waybill.Span{}, waybill.Timestamp(plan.Whole), waybill.RevertUnproven)
 	require.NoError(t, err)
 	require.Equal(t, c.record, c.scan(""))
 }

@@ -11,7 +11,7 @@ import (
 
 // Advice says, a sentence at a time, which rows may be wrong, which transactions may show in part, and how to make them whole.
 func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
-	const around = "'waybill revert --from FROM --to TO --to T' for the keys on each side of them"
+	const around = "'waybill revert --unproven --from FROM --to TO --to T' for the keys on each side of them"
 	lines = append(p.oddAdvice(), p.rejoinAdvice()...)
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	if slices.ContainsFunc(p.Admitted(), func(c Change) bool { return c.Span.Overlaps(keys.Txns) }) {
@@ -41,7 +41,7 @@ func (p *Plan) Advice(show func(hlc.Timestamp) string) (lines []string) {
 	case empty:
 		say("%s once the empty ranges are restored: to go back, restore them as of a time T up to %d, and run %s", whole, p.Whole, around)
 	default:
-		say("%s: 'waybill revert --to %d' can go back to then", whole, p.Whole)
+		say("%s: 'waybill revert --unproven --to %d' can go back to then", whole, p.Whole)
 	}
 	if p.Earlier != 0 {
 		say("that leaves out what was lost before %s, in an earlier recovery: unless that was reverted, its transactions still show in part", show(p.Earlier))

@@ -20,16 +20,16 @@ func TestPlanAdvisesOnlyARevertThatCanWork(t *testing.T) {
 		return []*Replica{on(1, 9, 1, "m", "", 1, 2, 3).with(change), on(2, 9, 1, "m", "", 1, 2, 3).with(change)}
 	}
 	for want, replicas := range map[string][]*Replica{
-		`as of 50: 'waybill revert --to 50' can go back to then$`:    append(sound(func(r *Replica) { r.Oldest = 50 }), lagging()),
-		`as of 50: the cluster's history no longer reaches`:          append(sound(func(r *Replica) { r.Oldest = 51 }), lagging()),
-		`to then\nthat leaves out what was lost before 40`:           append(sound(func(r *Replica) { r.Recovered = 40 }), lagging()),
-		`restore them as of a time T up to 50, and run .* each side`: {lagging()},
-		`^transactions after the time T .* each side`:                sound(func(*Replica) {}),
+		`as of 50: 'waybill revert --unproven --to 50' can go back to then$`: append(sound(func(r *Replica) { r.Oldest = 50 }), lagging()),
+		`as of 50: the cluster's history no longer reaches`:                  append(sound(func(r *Replica) { r.Oldest = 51 }), lagging()),
+		`to then\nthat leaves out what was lost before 40`:                   append(sound(func(r *Replica) { r.Recovered = 40 }), lagging()),
+		`restore them as of a time T up to 50, and run .* each side`:         {lagging()},
+		`^transactions after the time T .* each side`:                        sound(func(*Replica) {}),
 	} {
 		plan, err := NewPlan(surveysOf(replicas...), []uint32{3, 4, 5})
 		require.NoError(t, err)
 		require.Regexp(t, want, strings.Join(plan.Advice(func(at hlc.Timestamp) string { return fmt.Sprint(at) }), "\n"))
-		possible := strings.Contains(want, "revert --to") || strings.Contains(want, "leaves out")
+		possible := strings.Contains(want, "revert --unproven --to") || strings.Contains(want, "leaves out")
 		require.Equal(t, possible, plan.ChooseWhole() == nil, want)
 	}
 }

@@ -208,10 +208,10 @@ func TestARangeWithNoReplicaLeftComesBackEmptyForARestore(t *testing.T) {
 	}
 	require.NotEmpty(t, emptied)
 	require.Equal(t, waybill.TxnUnknown, must(c.db.TxnStatus(c.ctx, "payment")).State)
-	_, err := c.db.Revert(c.ctx, waybill.Span{}, link.End)
+	_, err := c.db.Revert(c.ctx, waybill.Span{}, link.End, waybill.RevertUnproven)
 	require.ErrorIs(t, err, waybill.ErrNotCovered)
 	for _, s := range emptied.Gaps(keys.Users) {
-		must(c.db.Revert(c.ctx, waybill.Between(keys.Bare(s.Start), keys.Bare(s.End)), link.End))
+		must(c.db.Revert(c.ctx, waybill.Between(keys.Bare(s.Start), keys.Bare(s.End)), link.End, waybill.RevertUnproven))
 	}
 	require.Equal(t, before, c.sum())
 	must(c.db.Backup(c.ctx, url, waybill.BackupOptions{Full: true}))

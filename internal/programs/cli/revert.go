@@ -22,7 +22,10 @@ History stays, so a revert can itself be reverted.
 The last --to is the time. To end the span at a key, give that key in an earlier --to.
 Up to 4 MiB or 20,000 rows of changes are one transaction. A larger revert is a job, during which
 the span refuses writes. Either applies in full or not at all. If that is unknown, the exit code is 4,
-and the error names the timestamp with which to run it again.`,
+and the error names the timestamp with which to run it again.
+
+A time from before a stop of all nodes, or a recovery of the keys, needs --unproven, since the
+cluster cannot show that it still has all writes up to then.`,
 		Example: `  waybill revert --prefix shipment/ --to -10m --dry-run
   waybill revert --from a --to m --to 2027-01-05T09:30:00Z`,
 	}
@@ -33,6 +36,8 @@ and the error names the timestamp with which to run it again.`,
 	keys.addStart(cmd)
 	tos := cmd.Flags().StringArray("to", nil, "the time `T` to go back to; if given twice, the first is the span's end")
 	dryRun := cmd.Flags().Bool("dry-run", false, "count the changes, and write nothing")
+	unproven := cmd.Flags().Bool("unproven", false, "take the time though it lies before a stop of all nodes, or a recovery")
+	to.withStamp(cmd)
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		switch len(*tos) {
 		case 1:
@@ -45,17 +50,21 @@ and the error names the timestamp with which to run it again.`,
 		}
 		return errors.Join(cobra.NoArgs(cmd, args), keys.check(), to.Set((*tos)[len(*tos)-1]))
 	}
-	cmd.RunE = a.job(to.byClusterClock(func(ctx context.Context, db *waybill.DB, _ []string) error {
+	cmd.RunE = a.job(to.byClusterClock(to.stamped(func(ctx context.Context, db *waybill.DB, _ []string) error {
 		revert, did := db.Revert, "reverted"
 		if *dryRun {
 			revert, did = db.PreviewRevert, "would revert"
 		}
-		done, err := revert(ctx, keys.span(), to.at)
+		var options []waybill.RevertOption
+		if *unproven {
+			options = append(options, waybill.RevertUnproven)
+		}
+		done, err := revert(ctx, keys.span(), to.at, options...)
 		if err != nil {
 			return err
 		}
 		return a.print(done, "%s to %s: %d puts, %d deletes", did, showTime(to.at), done.Puts, done.Deletes)
-	}))
+	})))
 	return cmd
 }
 
