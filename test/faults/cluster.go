@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/waybill"
@@ -36,6 +37,8 @@ type cluster struct {
 	// operator's connections suffer no faults of their own.
 	operator *waybill.DB
 	spare    dev.SparePorts
+	// putBack is set while a backup may have links that all disks have gone back from, which status must call a problem.
+	putBack atomic.Bool
 }
 
 func (c *cluster) start(ctx context.Context, o options) error {
@@ -192,7 +195,8 @@ func (c *cluster) awaitHealth(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !status.Healthy || len(status.Nodes) != len(c.members) {
+		onlyPutBack := c.putBack.Load() && len(status.Problems) == 1 && strings.HasPrefix(status.Problems[0], "Disks have been put back, ")
+		if !status.Healthy && !onlyPutBack || len(status.Nodes) != len(c.members) {
 			return fmt.Errorf("%d nodes, and the problems %q", len(status.Nodes), status.Problems)
 		}
 		for _, m := range c.members {

@@ -43,6 +43,8 @@ func (s *suite) rewindAfter(ctx context.Context, round int) error {
 		return err
 	}
 	s.log.Printf("  %s: putting all disks back", rewindName)
+	s.nemesis.putBack.Store(true)
+	defer s.nemesis.putBack.Store(false)
 	members := s.nemesis.members
 	err := killTogether(members...)
 	for _, m := range members {

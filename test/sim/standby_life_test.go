@@ -149,7 +149,7 @@ func TestPromotionRefusesAnExpectedHeadOfLostHistory(t *testing.T) {
 		require.NoError(t, primary.put("lost"))
 		lost := primary.link(waybill.BackupOptions{})
 		putBack()
-		require.NoError(t, primary.awaitHealth())
+		require.NoError(t, primary.awaitPutBack())
 		kept := primary.link(waybill.BackupOptions{})
 		primary.link(waybill.BackupOptions{Full: true})
 		site.follow()

@@ -362,7 +362,7 @@ func TestStandbyStopsWhereThePrimaryLostHistory(t *testing.T) {
 			m.disk = (*disks)[m]
 			m.start(0)
 		}
-		require.NoError(t, primary.awaitHealth())
+		require.NoError(t, primary.awaitPutBack())
 		require.NoError(t, primary.put("after the loss"))
 		primary.link(waybill.BackupOptions{Full: true})
 		status := site.awaitStandby(func(s waybill.StandbyStatus) bool { return s.Problem != nil })

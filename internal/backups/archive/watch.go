@@ -31,6 +31,8 @@ type Findings struct {
 	Recent error
 	// Older is all damage to the chains before the newest, with that which costs times first. It lasts until it is mended, or its links expire.
 	Older []Harm
+	// Last is the link that ends latest, or nil.
+	Last *chainpb.Manifest
 }
 
 // Harm is the first damage to one chain.
@@ -105,5 +107,10 @@ func (w *Watch) lookAtAll(ctx context.Context, store blob.Store, tips []*chainpb
 		}
 	}
 	w.last = Findings{Older: append(costly, covered...)}
+	for _, l := range catalog.Links() {
+		if l.End > w.last.Last.GetEnd() {
+			w.last.Last = l.Manifest
+		}
+	}
 	return w.last
 }

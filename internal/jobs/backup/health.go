@@ -28,6 +28,8 @@ type Health struct {
 	URL string
 	// End is that of the newest link, or zero if there is none.
 	End hlc.Timestamp
+	// LostUntil is the end of a later link, whose history the cluster has lost, or zero.
+	LostUntil hlc.Timestamp
 	// Only describes the keys that the chain has, or is empty if it has all.
 	Only string
 	// Renewed says why the chain was started, unless that was asked for or due.
@@ -118,6 +120,9 @@ func (s *Service) findDamage(ctx context.Context, p *wire.Protection, h *Health)
 	watch, _ := s.watches.LoadOrStore(h.URL, &archive.Watch{})
 	found, err := watch.(*archive.Watch).Damage(ctx, store, tipsOf(p), promoted)
 	h.Damage, h.Earlier, h.Older = found.Newest, found.Recent, found.Older
+	if last := found.Last; last.GetEnd() > covered(p) && s.cfg.wentBackBefore(last) {
+		h.LostUntil = last.End
+	}
 	if err == nil {
 		h.Promoted = archive.LastPromotion(ctx, store)
 		_, err = archive.LastWord(ctx, store, nil) // A fence would go unseen too.

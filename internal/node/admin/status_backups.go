@@ -15,6 +15,10 @@ func (f findings) judgeBackups(r report) {
 	}
 	for _, b := range f.backups {
 		age := f.ageOf(b)
+		if b.LostUntil != 0 {
+			r.problem("Disks have been put back, and the cluster may lack writes that its backup at %s has, up to %s. "+
+				"To get them back, restore as of %d. To go on without them, run 'waybill backup create'.", b.URL, hlc.Format(b.LostUntil), b.LostUntil)
+		}
 		f.judgeChain(r, b, age)
 		judgeSchedule(r, b, age)
 	}
