@@ -67,10 +67,34 @@ func (n Node) MayFound(ctx context.Context, assumeNew bool, identify func() *wir
 				"start them, or leave it out of --join for a cluster of one", n.SharedName())
 		case !listening || assumeNew || !pace.Sleep(ctx, askEvery):
 			// Calls that were cut short say nothing of the nodes that they missed.
-			return listed + 1, ctx.Err()
+			if listed == 0 || len(silent) > 0 || ctx.Err() != nil {
+				return listed + 1, ctx.Err()
+			}
+			return listed + 1, n.checkNamed(ctx, sightings, own.Nonce)
 		}
 		listed = 0
 	}
+}
+
+// checkNamed refuses a founder that no other node would join. An empty node looks for its cluster only through its own list.
+func (n Node) checkNamed(ctx context.Context, sightings []enrol.Sighting, ownNonce uint64) error {
+	var lists []string
+	for _, s := range sightings {
+		if s.Nonce == ownNonce {
+			return nil // Some list has another name for this node.
+		}
+		lists = append(lists, s.Addresses...)
+	}
+	options := n.Options()
+	if slices.Contains(lists, n.Advertise) || slices.Contains(options.Resolve(ctx, n.Others(lists)).Addresses, n.Advertise) {
+		return nil
+	}
+	code := api.Code_REFUSED
+	if slices.ContainsFunc(lists, options.LooksUp) {
+		code = api.Code_UNAVAILABLE // A name may yet come to list this node.
+	}
+	return api.Errorf(code, "no other node's --join list leads to %s, so none would join a cluster that is founded there: "+
+		"run init with --endpoints naming a node that those lists have", n.Advertise)
 }
 
 // checkNotAhead refuses a founder whose clock, read before the others were asked, is ahead of most of theirs. The first ranges
