@@ -13,6 +13,9 @@ import (
 type Status struct {
 	Cluster string `json:"cluster"`
 	Healthy bool   `json:"healthy"`
+	// NodeMayStop says that any one node may be taken away. That is so in a healthy cluster, and beside problems
+	// that have no bearing on it, such as failing backups.
+	NodeMayStop bool `json:"node_may_stop"`
 	// Problems says what is wrong, and Notes what else is worth knowing, a sentence each.
 	Problems              []string `json:"problems"`
 	Notes                 []string `json:"notes"`
@@ -56,7 +59,7 @@ func (db *DB) Status(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	return Status{
-		Cluster: s.Cluster, Healthy: len(s.Problems) == 0, Nodes: publicNodes(s.Nodes),
+		Cluster: s.Cluster, Healthy: len(s.Problems) == 0, NodeMayStop: s.NodeMayStop || len(s.Problems) == 0, Nodes: publicNodes(s.Nodes),
 		Problems: append([]string{}, s.Problems...), Notes: append([]string{}, s.Notes...), Ranges: int(s.Ranges),
 		UnavailableRanges: int(s.UnavailableRanges), UnderReplicatedRanges: int(s.UnderReplicatedRanges),
 	}, nil

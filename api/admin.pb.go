@@ -1660,8 +1660,10 @@ type StatusResponse struct {
 	Ranges                uint32 `protobuf:"varint,5,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	UnavailableRanges     uint32 `protobuf:"varint,6,opt,name=unavailable_ranges,json=unavailableRanges,proto3" json:"unavailable_ranges,omitempty"`
 	UnderReplicatedRanges uint32 `protobuf:"varint,7,opt,name=under_replicated_ranges,json=underReplicatedRanges,proto3" json:"under_replicated_ranges,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// No problem bears on stopping any one node. A node of protocol 7 or earlier leaves it out.
+	NodeMayStop   bool `protobuf:"varint,8,opt,name=node_may_stop,json=nodeMayStop,proto3" json:"node_may_stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1741,6 +1743,13 @@ func (x *StatusResponse) GetUnderReplicatedRanges() uint32 {
 		return x.UnderReplicatedRanges
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetNodeMayStop() bool {
+	if x != nil {
+		return x.NodeMayStop
+	}
+	return false
 }
 
 // SpanReplicas is how many replicas some keys are to have. An empty end is unbounded.
@@ -2171,7 +2180,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12#\n" +
 	"\rnext_revision\x18\x03 \x01(\x04R\fnextRevision\"\x0f\n" +
-	"\rStatusRequest\"\x83\x02\n" +
+	"\rStatusRequest\"\xa7\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12\x14\n" +
@@ -2179,7 +2188,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x10.waybill.v1.NodeR\x05nodes\x12\x16\n" +
 	"\x06ranges\x18\x05 \x01(\rR\x06ranges\x12-\n" +
 	"\x12unavailable_ranges\x18\x06 \x01(\rR\x11unavailableRanges\x126\n" +
-	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges\"N\n" +
+	"\x17under_replicated_ranges\x18\a \x01(\rR\x15underReplicatedRanges\x12\"\n" +
+	"\rnode_may_stop\x18\b \x01(\bR\vnodeMayStop\"N\n" +
 	"\fSpanReplicas\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x1a\n" +

@@ -627,6 +627,7 @@ func (m *StatusResponse) CloneVT() *StatusResponse {
 	r.Ranges = m.Ranges
 	r.UnavailableRanges = m.UnavailableRanges
 	r.UnderReplicatedRanges = m.UnderReplicatedRanges
+	r.NodeMayStop = m.NodeMayStop
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2387,6 +2388,16 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodeMayStop {
+		i--
+		if m.NodeMayStop {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.UnderReplicatedRanges != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderReplicatedRanges))
 		i--
@@ -3262,6 +3273,9 @@ func (m *StatusResponse) SizeVT() (n int) {
 	}
 	if m.UnderReplicatedRanges != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnderReplicatedRanges))
+	}
+	if m.NodeMayStop {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7172,6 +7186,26 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeMayStop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NodeMayStop = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11533,6 +11567,26 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeMayStop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NodeMayStop = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,7 +86,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	})
 	wg.Wait()
 	f.stop, f.voters = s.cfg.Members.Policy().GetStop(), s.voters()
-	if len(f.judge().Problems) == 0 {
+	if f.judge().NodeMayStop {
 		// The ranges may have taken seconds, in which a node that had answered can find that its disk is old.
 		// Operators take the next disk away on this verdict.
 		f.nodes = s.nodes(ctx)
@@ -125,13 +125,15 @@ func (f findings) judge() *api.StatusResponse {
 	f.judgeClocks(r)
 	f.judgeAges(r)
 	f.judgeCertificates(r)
-	f.judgeRanges(r)
+	harmless := f.judgeRanges(r)
 	f.judgeWithheld(r)
 	f.judgeCurrent(r)
 	f.judgeSharedZones(r)
 	f.noteFiveVoters(r)
 	f.noteLeaseZones(r)
 	r.Problems = append(r.Problems, f.mismatches...)
+	r.NodeMayStop = len(r.Problems) == harmless && f.tablesErr == nil
+	// What follows is no reason to keep a node running, and a restart may be its cure.
 	f.judgeBackups(r)
 	f.judgeRoom(r)
 	f.judgePurges(r)
@@ -232,13 +234,15 @@ func (f findings) judgeUnguarded(r report) {
 	}
 }
 
-func (f findings) judgeRanges(r report) {
+// judgeRanges returns how many of its problems are only of ranges that should have more voters, and can spare one as they are.
+func (f findings) judgeRanges(r report) (harmless int) {
 	live := map[wire.StoreID]bool{}
 	for _, n := range f.nodes {
 		live[wire.NewStoreID(n.Id, n.Life)] = n.Live
 	}
 	all, short := rosterOf(f.nodes), map[int][]*wire.Descriptor{}
 	var unavailable, burdened []*wire.Descriptor
+	fragile := map[int]bool{}
 	for _, route := range f.ranges {
 		want := min(f.voters.Of(route.Range), len(f.nodes))
 		if all.sound(route) && len(route.Range.Replicas) >= want {
@@ -251,6 +255,7 @@ func (f findings) judgeRanges(r report) {
 			unavailable = append(unavailable, route.Range)
 		case working < want:
 			short[want] = append(short[want], route.Range)
+			fragile[want] = fragile[want] || absentee || working < balance.Replicas
 		case absentee:
 			burdened = append(burdened, route.Range)
 		}
@@ -267,6 +272,9 @@ func (f findings) judgeRanges(r report) {
 	}
 	for _, want := range slices.Sorted(maps.Keys(short)) {
 		r.problem("Fewer than %d live nodes hold %s: %s.", want, count(len(short[want]), "range"), examples(short[want]))
+		if !fragile[want] {
+			harmless++
+		}
 	}
 	if len(burdened) > 0 {
 		r.problem("A replica that is gone or does not answer still counts toward the majority of %s: %s. Stop no other node until it has returned or been removed, which happens by itself.",
@@ -275,6 +283,7 @@ func (f findings) judgeRanges(r report) {
 	if f.rangesErr != nil {
 		r.problem("Not all ranges could be checked: %v.", f.rangesErr)
 	}
+	return harmless
 }
 
 // judgeWithheld names the ranges that have a holder, and yet refuse reads and writes (N5).

@@ -65,22 +65,25 @@ A node with no join list needs --assume-new, unless its address is on loopback a
 }
 
 func statusCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var mayStop bool
+	cmd := &cobra.Command{
 		Use:     "status",
 		Short:   "Check every node and range, and exit 1 if anything is wrong",
-		Example: "  waybill status\n  until waybill status; do sleep 1; done",
+		Example: "  waybill status\n  until waybill status --may-stop; do sleep 1; done",
 		Args:    cobra.NoArgs,
 		RunE: a.request(func(ctx context.Context, db *waybill.DB, _ []string) error {
 			status, err := db.Status(ctx)
 			if err != nil {
 				return err
 			}
-			if err := a.print(status, "%s", showStatus(status)); err != nil || status.Healthy {
+			if err := a.print(status, "%s", showStatus(status)); err != nil || status.Healthy || mayStop && status.NodeMayStop {
 				return err
 			}
 			return api.Errorf(api.Code_UNAVAILABLE, "the cluster is not healthy")
 		}),
 	}
+	cmd.Flags().BoolVar(&mayStop, "may-stop", false, "exit 0 if any one node may stop, even beside problems such as failing backups")
+	return cmd
 }
 
 func showStatus(s waybill.Status) string {

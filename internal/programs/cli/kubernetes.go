@@ -31,10 +31,10 @@ func kubernetesCommands(a *app) []*cobra.Command {
 	report := func(news string) { fmt.Fprintln(a.stderr, news) }
 	roll := &cobra.Command{
 		Use:     "roll --release NAME",
-		Short:   "Replace outdated pods one at a time, each once the cluster is healthy",
+		Short:   "Replace outdated pods one at a time, each once a node may stop",
 		Example: "  waybill kubernetes roll --release ledger",
 		Args:    cobra.NoArgs,
-		RunE:    inPod(func(ctx context.Context, r *kube.Release) error { return r.Roll(ctx, a.checkHealthy, report) }),
+		RunE:    inPod(func(ctx context.Context, r *kube.Release) error { return r.Roll(ctx, a.checkMayStop, report) }),
 	}
 	shrink := &cobra.Command{
 		Use:     "shrink --release NAME --keep POD,...",
@@ -51,13 +51,13 @@ func kubernetesCommands(a *app) []*cobra.Command {
 	return []*cobra.Command{cmd}
 }
 
-// checkHealthy connects anew, since every node may have moved since the last call.
-func (a *app) checkHealthy(ctx context.Context) error {
+// checkMayStop connects anew, since every node may have moved since the last call.
+func (a *app) checkMayStop(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, defaultRequestTimeout)
 	defer cancel()
 	return a.connected(ctx, nil, func(ctx context.Context, db *waybill.DB, _ []string) error {
 		status, err := db.Status(ctx)
-		if err == nil && !status.Healthy {
+		if err == nil && !status.NodeMayStop {
 			err = errors.New(strings.Join(status.Problems, "; "))
 		}
 		return err

@@ -12,11 +12,11 @@ import (
 	"github.com/tallowmere/waybill/internal/base/pace"
 )
 
-// Roll replaces the release's outdated pods one at a time, each once healthy returns nil, and returns when none is left and the
-// cluster is healthy. It keeps no state, so it may be stopped and run again. report is told of each step and each wait.
-func (r *Release) Roll(ctx context.Context, healthy func(context.Context) error, report func(string)) error {
+// Roll replaces the release's outdated pods one at a time, each once mayStop returns nil, and returns when none is left and it
+// does so again. It keeps no state, so it may be stopped and run again. report is told of each step and each wait.
+func (r *Release) Roll(ctx context.Context, mayStop func(context.Context) error, report func(string)) error {
 	for last := ""; ; pace.Sleep(ctx, time.Second) {
-		news, err := r.rollStep(ctx, healthy)
+		news, err := r.rollStep(ctx, mayStop)
 		switch {
 		case err == nil && news == "":
 			return nil
@@ -33,7 +33,7 @@ func (r *Release) Roll(ctx context.Context, healthy func(context.Context) error,
 }
 
 // rollStep says what it has done or waits for, or nothing once the roll is over.
-func (r *Release) rollStep(ctx context.Context, healthy func(context.Context) error) (string, error) {
+func (r *Release) rollStep(ctx context.Context, mayStop func(context.Context) error) (string, error) {
 	sets, err := list[statefulSet](ctx, r, apps, "statefulsets")
 	if err != nil {
 		return "", err
@@ -47,14 +47,14 @@ func (r *Release) rollStep(ctx context.Context, healthy func(context.Context) er
 		return "", err
 	}
 	if next == nil {
-		return "", healthy(ctx)
+		return "", mayStop(ctx)
 	}
 	name := next.Metadata.Name
 	thatPod := map[string]any{"preconditions": map[string]string{"uid": next.Metadata.UID}}
 	if !next.ready() {
 		return "replacing " + name + ", which is not ready", r.call(ctx, http.MethodDelete, core, "pods/"+name, thatPod, nil)
 	}
-	if err := healthy(ctx); err != nil {
+	if err := mayStop(ctx); err != nil {
 		return "", err
 	}
 	// Unlike a deletion, this is refused if a machine's drain has just taken another pod.
