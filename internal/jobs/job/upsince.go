@@ -20,6 +20,8 @@ import (
 const (
 	compareEvery, compareSoon = time.Second, 50 * time.Millisecond
 	voterAnswersWithin        = time.Second
+	// handOnPatience bounds a wait that holds up a repair. A new voter needs about compareEvery.
+	handOnPatience = 5 * time.Second
 )
 
 // TablesUpSince reports whether some voter of the cluster's own tables has been up at each moment since a time.
@@ -41,6 +43,22 @@ func TablesUpSince(ctx context.Context, router *route.Router, at hlc.Timestamp) 
 		}
 		if !pace.Sleep(ctx, compareSoon) {
 			return false, api.Errorf(api.Code_UNAVAILABLE, "the nodes that have the cluster's own tables do not answer")
+		}
+	}
+}
+
+// AwaitHandOn must come before a store is removed from a range. If that range has the cluster's own tables, it waits until a voter
+// that stays knows their time. All voters could otherwise be replaced before a new one has asked, which looks like a stop of all.
+func AwaitHandOn(ctx context.Context, router *route.Router, d *wire.Descriptor, removed wire.StoreID) {
+	if removed == 0 || !d.Span().Contains(rosterKey()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, handOnPatience)
+	defer cancel()
+	staying := slices.DeleteFunc(votersOf(&wire.Route{Range: d}), func(voter wire.StoreID) bool { return voter == removed })
+	for pause := time.Duration(0); len(staying) > 0 && pace.Sleep(ctx, pause); pause = compareSoon {
+		for range askVoters(ctx, router, staying) {
+			return
 		}
 	}
 }

@@ -149,7 +149,8 @@ func (d *departure) remaining() string {
 		return fmt.Sprintf("it has yet to give up %s (%s), and %s: add a node, or free some disk space", count(len(d.left), "range"), examples(d.left), d.cramped)
 	case len(d.left) > 0:
 		return fmt.Sprintf("it has yet to give up %s (%s)", count(len(d.left), "range"), examples(d.left))
-	case d.own.GetLive() && (!d.own.Draining || d.own.Leases > 0):
+	// No range names the node as its holder by now. One that waits for its disk cannot take note of that, and counts its old leases.
+	case d.own.GetLive() && (!d.own.Draining || d.own.Leases > 0 && d.own.DiskFault == ""):
 		return "it has yet to give up its last leases"
 	case len(d.exposed) > 0:
 		return fmt.Sprintf("it holds no lease, but without it %s would stop (%s), since another replica is away or behind: see 'waybill status'",

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/cluster/member"
+	"github.com/tallowmere/waybill/internal/jobs/job"
 )
 
 // transferTries bounds the tries of a transfer that meets other changes to its range.
@@ -117,6 +118,7 @@ func (s *Service) transfer(ctx context.Context, key []byte, target *wire.Member)
 		return cmp.Or(err, refusal)
 	}
 	change := &wire.ChangeReplicas{Add: target.Store, Remove: s.displaced(r, target), Generation: r.Range.Generation}
+	job.AwaitHandOn(ctx, s.router, r.Range, change.Remove)
 	if _, err = s.router.Do(ctx, &wire.Request{Key: key, ChangeReplicas: change}); err == nil {
 		_, err = s.router.Do(ctx, lend)
 	}

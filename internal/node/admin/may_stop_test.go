@@ -34,8 +34,10 @@ func TestOnlyProblemsOfNodesAndReplicasKeepANodeFromStopping(t *testing.T) {
 		"an old backup":     {oldBackup, true},
 		"a failing purge":   {func(f *findings) { f.purges = []string{"It fails."} }, true},
 		"a stopped standby": {func(f *findings) { f.standby = &api.StandbyStatus{Problem: api.AsError(away)} }, true},
-		"a fence":           {func(f *findings) { f.stop = &wire.Stop{Phase: wire.Stop_FENCED, Word: &chainpb.Word{Kind: chainpb.Word_FENCE}} }, true},
-		"three of five":     {wantFive, true},
+		"a fence": {func(f *findings) {
+			f.stop = &wire.Stop{Phase: wire.Stop_FENCED, Word: &chainpb.Word{Kind: chainpb.Word_FENCE}}
+		}, true},
+		"three of five": {wantFive, true},
 
 		"two of five":                {func(f *findings) { wantFive(f); f.ranges[0].Range.Replicas[2].Role = wire.Replica_LEARNER }, false},
 		"three of five, one behind":  {func(f *findings) { wantFive(f); f.ranges[0].Current = []wire.StoreID{1, 2} }, false},

@@ -62,8 +62,9 @@ func (d *departure) weighRoom(nodes []*api.Node, leaves func(*api.Node) bool) {
 }
 
 // lackOfRoom says why the others may be unable to take the rest of a leaving node's replicas, if room is the reason.
+// A silent node's replicas are judged by the sizes that it last reported.
 func lackOfRoom(own *api.Node, nodes []*api.Node, leaves func(*api.Node) bool) string {
-	if !own.GetLive() || own.Replicas == 0 {
+	if own.GetReplicas() == 0 {
 		return ""
 	}
 	if short := shortOfHeirs(nodes, leaves); short != nil {

@@ -64,6 +64,10 @@ func TestDecommissionIsRefusedOrExplainedWhereRoomIsLacking(t *testing.T) {
 	rebuilt[3].Live = false
 	require.Empty(t, assessed(rebuilt).obstacle())
 
+	dead := filled(80, 80, 80, 80)
+	dead[3].Live = false
+	require.Contains(t, assessed(dead).remaining(), "node 1 and 2 others have no room for more replicas")
+
 	f := healthy()
 	f.nodes = filled(70, 70, 70, 70)
 	f.nodes[3].Decommissioning = true

@@ -87,6 +87,9 @@ func (inc *incarnation) startServices(n *Node) {
 		Defaults: inc.cfg.Limits.settings(), NoLevelling: inc.cfg.Limits.NoLevelling, ThreeVoters: inc.cfg.Limits.ThreeVoters, Cores: inc.cfg.Cores,
 		ReadHolds:  inc.readHolds,
 		ReadPolicy: readPolicy,
+		AwaitHandOn: func(ctx context.Context, d *wire.Descriptor, removed wire.StoreID) {
+			job.AwaitHandOn(ctx, inc.db.Router(), d, removed)
+		},
 	})
 	inc.keeper = keeper
 	wire.RegisterMaintenanceServer(inc.server, keeper)

@@ -98,6 +98,8 @@ type Config struct {
 	// ReadPolicy and ReadHolds read the cluster's own tables.
 	ReadPolicy func(context.Context) (*wire.Policy, error)
 	ReadHolds  func(context.Context) (Holds, error)
+	// AwaitHandOn, if set, returns once a range's other voters have what a store knows only in memory, so that it may be removed.
+	AwaitHandOn func(context.Context, *wire.Descriptor, wire.StoreID)
 }
 
 const (

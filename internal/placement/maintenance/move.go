@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -46,6 +47,11 @@ type mover struct {
 	ended   chan endedMove
 	// ranges is kept from cycle to cycle only for its room.
 	ranges []balance.Range
+	// routes has the route of each of ranges.
+	routes []*wire.Route
+	// given has, by range, the route under which a lease was given away. A replica that waits for its disk goes on showing that
+	// route and lease. Were it believed, each further move would take the lease from its real holder.
+	given map[uint64]*wire.Route
 	// lost is what the store had lost when it was last looked at, which is when it was found to be strained or not.
 	lost     time.Duration
 	looked   time.Time
@@ -54,6 +60,7 @@ type mover struct {
 
 type runningMove struct {
 	balance.Move
+	route  *wire.Route
 	cancel context.CancelFunc
 }
 
@@ -73,6 +80,7 @@ func newMover(k *Maintainer) *mover {
 		started:    time.Now(),
 		looked:     time.Now(),
 		running:    map[uint64]runningMove{},
+		given:      map[uint64]*wire.Route{},
 		ended:      make(chan endedMove),
 	}
 }
@@ -123,9 +131,14 @@ func (m *mover) wait(ctx context.Context, least, pause time.Duration, changed, m
 func (m *mover) runCycle(ctx context.Context) time.Duration {
 	cluster, live := m.cluster()
 	now, next := time.Now(), 2*longestPeriod
-	m.ranges = m.ranges[:0]
-	defer func() { clear(m.ranges) }()
+	given := m.given
+	m.ranges, m.routes, m.given = m.ranges[:0], m.routes[:0], map[uint64]*wire.Route{}
+	defer func() { clear(m.ranges); clear(m.routes) }()
 	for info := range m.Store.EachRange() {
+		if id := info.Route.Range.Id; given[id] == info.Route {
+			info.Held, m.given[id] = false, info.Route
+		}
+		m.routes = append(m.routes, info.Route)
 		u := m.meter.ofNth(len(m.ranges), info)
 		m.ranges = append(m.ranges, balance.Range{
 			Descriptor: info.Route.Range, Held: info.Held, Unheld: info.Route.Holder == 0, Placed: now.Sub(info.Placed) < placedRest,
@@ -158,7 +171,8 @@ func (m *mover) isStrained() bool {
 
 func (m *mover) start(ctx context.Context, move balance.Move) {
 	ctx, cancel := context.WithCancel(ctx)
-	m.running[move.Range.Id] = runningMove{move, cancel}
+	at := slices.IndexFunc(m.routes, func(r *wire.Route) bool { return r.Range.Id == move.Range.Id })
+	m.running[move.Range.Id] = runningMove{move, m.routes[at], cancel}
 	go func() {
 		defer cancel()
 		due := time.Now().Add(move.Delay)
@@ -172,6 +186,9 @@ func (m *mover) start(ctx context.Context, move balance.Move) {
 }
 
 func (m *mover) carryOut(ctx context.Context, move balance.Move) error {
+	if m.AwaitHandOn != nil {
+		m.AwaitHandOn(ctx, move.Range, move.Remove)
+	}
 	if err := m.lend(ctx, move.Range, move.Via); err != nil {
 		return err
 	}
@@ -204,6 +221,9 @@ func (m *mover) lend(ctx context.Context, d *wire.Descriptor, to wire.StoreID) (
 }
 
 func (m *mover) end(move endedMove) {
+	if move.err == nil && move.LeaseTo != 0 {
+		m.given[move.Range.Id] = m.running[move.Range.Id].route
+	}
 	delete(m.running, move.Range.Id)
 	if move.Delay > 0 {
 		m.planner.Began(move.late)

@@ -62,6 +62,9 @@ type shaper struct {
 	wanted time.Duration
 	// keepUntil is when a learner is dropped, unless a request asks for it first.
 	keepUntil time.Duration
+	// dropping is the last generation whose learner was to be dropped, and droppingSince when that was first tried.
+	dropping      uint64
+	droppingSince time.Duration
 }
 
 func newShaper(self wire.StoreID, heard func(wire.StoreID) bool, now time.Duration) shaper {

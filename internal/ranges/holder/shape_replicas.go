@@ -24,6 +24,8 @@ const (
 	repairPatience = time.Second
 	// leavePatience is how long a replica change waits for a store that has just started to get its leave (R16).
 	leavePatience = 500 * time.Millisecond
+	// laggardPatience is how long a learner stays for the sake of a live voter that is behind.
+	laggardPatience = 5 * time.Second
 )
 
 // changeReplicas takes the next step of a replica change: add a learner; once it is ready, enter a
@@ -168,12 +170,18 @@ func (s *shaper) leaveJoint() move {
 }
 
 // dropLearner waits until the voters that are in touch know that the learner is one. A voter that
-// still believes in the joint configuration would need the learner's vote.
+// still believes in the joint configuration would need the learner's vote. One that stays behind, as on a disk that
+// takes no writes, is in the end passed over like a silent one, since the learner keeps it from being replaced.
 func (s *shaper) dropLearner(store wire.StoreID) move {
-	for _, r := range s.state.Range.Replicas {
-		if r.Role == wire.Replica_VOTER && slices.Contains(s.followers.Live, r.Store) && !s.ready(r.Store) {
-			return move{verdict: waitFor(soon), nudge: true}
-		}
+	d := s.state.Range
+	if s.dropping != d.Generation {
+		s.dropping, s.droppingSince = d.Generation, s.now
+	}
+	lags := func(r *wire.Replica) bool {
+		return r.Role == wire.Replica_VOTER && slices.Contains(s.followers.Live, r.Store) && !s.ready(r.Store)
+	}
+	if slices.ContainsFunc(d.Replicas, lags) && (s.now < s.droppingSince+laggardPatience || !lease.Majority(d, s.ready)) {
+		return move{verdict: waitFor(soon), nudge: true}
 	}
 	return s.reconfigure(func(d *wire.Descriptor) {
 		d.Replicas = slices.DeleteFunc(d.Replicas, func(r *wire.Replica) bool { return r.Store == store })

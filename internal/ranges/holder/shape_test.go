@@ -104,6 +104,22 @@ func TestReplicaIsReplacedThroughALearnerAndAJointConfiguration(t *testing.T) {
 	s.expect("done", c)
 }
 
+func TestVoterThatStaysBehindKeepsALearnerOnlyForAWhile(t *testing.T) {
+	s := newScenario(t, rangeOf(7, "uc", "up"))
+	s.expect("uc-up 1 2 3 4:learner", replace(4, 3))
+	s.now = learnerPatience
+	s.caughtUp(2, 3)
+	s.followers.Ready = []wire.StoreID{2}
+	s.expectTick("wait")
+	s.now += laggardPatience - 1
+	s.expectTick("wait")
+	s.now++
+	s.followers.Ready = nil
+	s.expectTick("wait") // A majority must know.
+	s.followers.Ready = []wire.StoreID{2}
+	s.expectTick("uc-up 1 2 3")
+}
+
 func TestChangeThatNobodyAsksForIsFinishedOrUndone(t *testing.T) {
 	s := newScenario(t, rangeOf(7, "uc", "up"))
 	s.expect("uc-up 1 2 3 4:learner", replace(4, 3))
