@@ -1,3 +1,35 @@
+# Tests that were changed since `50e7911d`
+
+A model that wrote none of these changes read every deleted or changed line of the tests, the checker, the load, the planted bugs and `.ci`. It ran none of them. No test file was deleted.
+Changes that only add a test, a case or an assertion are left out, as is plumbing. [The earlier changes](#tests-that-were-changed-since-7f87533c) follow.
+
+## Weaker
+
+| What | What is no longer checked | What is left |
+|---|---|---|
+| The faults' `disks-back` accepts the problem "Disks have been put back" | It does so for its whole second round, even after the backups that should end it. It never requires the problem | No other problem is excused. `StatusTellsOfDisksThatWentBackToBeforeALink` requires that it comes and goes |
+| `EveryFixtureOpens` looks for rows only below the index entries of the vacant span | The upper end is left out for all fixtures, though only one has an index | That is the span which the code clears |
+| Three planted bugs, of X10, I3 and N5, are caught by new unit tests | That their scenes can catch them | The scenes are unchanged, and [had caught them only by chance](4091-planted-bugs-missed-by-chance.md) |
+| The planted bug "a follower reads past a promised import" | It takes away all of the check for a plain range, and so is easier to catch | Its test is the same |
+| `RecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain` | The state while the order is pending, which now shows as `promoting` | The refusal, the state after it, and the fingerprint |
+| `SwitchLeavesOneWriterWhateverFailsAtAnyStep`, in one case of 35 | That both clusters turn healthy before the repeat. An order no longer outlives its standby's stop, so they cannot | Both must say that no cluster takes writes, and the repeat must lose nothing |
+| The fake webhook of `test/sinks` | Every refusal has `Retry-After`, if only of 0, so none comes without that header | All assertions |
+| The tests beside a released program | The upgrade page is now played from `901ef8be`, and no longer from `7f87533c`. Feeds and old disks stay with `7f87533c`, and are not tried beside the last release | The rolling upgrade runs from both |
+
+## As strict, or stricter
+
+| What | Why |
+|---|---|
+| The load's reverts, and three tests, give `RevertUnproven` | That is what a revert did before. The new proof is not tried under faults |
+| `PlanAdvisesOnlyARevertThatCanWork`; the types of DuckDB and Arrow; the export's manifest; `BadInputChangesNothing` | Only an exact text has changed: `--unproven`, nine digits, `_manifest.json`, "is a directory" |
+| `StandbyStopsWhereThePrimaryLostHistory`, `PromotionRefusesAnExpectedHeadOfLostHistory` | They wait for exactly one named problem, in place of none |
+| `StandbyThatIsTooLateForItsSwitchDoesNotTakeOver`, `SurvivorsOfHalfOrFewerBecomeAnotherCluster`, `OnlyAnObjectOfBoundedDepthIsTaken` | They required bugs 4003, 4014 and 4025, and now require the opposite. The last is `OnlyAnObjectIsTakenButAtAnyDepth` |
+| `PrimarysRule` | "fenced" has the fence's own word, and a new case has a stop without it |
+| `GetsOfAnEmptyClustersPresentLeaveItsFirstLoadReadable` | It must now pass. Its mark has moved to the same scene with a named time |
+| The race stage ends a scene at a count of writes | A hang no longer passes, and [the point is the same on every machine](4090-race-stage-depended-on-the-machine.md) |
+| The planted bugs of S12, H5, I10, W2 and R2 that cite moved code | Each makes the same mistake. That of R2 also takes away the engine's new check, so its test must notice by itself |
+| `test/access` lists `Lookups.Keep` as having no keys | It is a new call, which a test of shared indexes makes |
+
 # Tests that were changed since `7f87533c`
 
 A model that wrote none of these changes read every deleted or changed line of the tests, the checker, the load and the planted bugs. It also compared the names of all tests at both ends.
