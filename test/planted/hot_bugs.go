@@ -12,7 +12,7 @@ var hotBugs = []bug{
 	},
 	{
 		"X1", "a store takes an answer to its earlier incarnation for a vote",
-		[]edit{{"internal/ranges/store/courier.go", "rand.Uint64()>>24", "rand.Uint64()>>64"}},
+		[]edit{{"internal/ranges/store/courier.go", "rand.Uint64()>>25", "rand.Uint64()>>64"}},
 		storeTests, "TestAnswerToAnEarlierIncarnationIsIgnored",
 	},
 	{

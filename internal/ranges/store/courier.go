@@ -46,6 +46,7 @@ type courier struct {
 	mail, urgent []replica.Envelope
 	sender       *reactor.Task
 	// lastID starts at random, so that an answer to an earlier incarnation is not taken for another's.
+	// It stays below the addresses of Go's heap, since test/replay hashes a key that looks like one as a pointer.
 	lastID uint64
 	asked  map[uint64]question
 	looker *reactor.Task
@@ -76,7 +77,7 @@ func (s *Store) AskPeer(to wire.StoreID, req *wire.Request, done func(*wire.Resp
 	c := &s.courier
 	c.mu.Lock()
 	if c.asked == nil {
-		c.asked, c.lastID = map[uint64]question{}, rand.Uint64()>>24&^answerBit
+		c.asked, c.lastID = map[uint64]question{}, rand.Uint64()>>25&^answerBit
 		c.looker = s.cfg.Reactor.NewTask(reactor.Replication, s.giveUpQuestions)
 	}
 	c.lastID += 2
