@@ -85,6 +85,18 @@ func TestRestoreRefusesOnlyTheLookupsOfThoseWhoMayReadItsRows(t *testing.T) {
 	}
 }
 
+// I10, bug 4270: the entries of the three indexes share a range.
+func TestRestoreOfSeveralIndexesRefusesALimitedCallersLookup(t *testing.T) {
+	c, ctx := startCluster(t, 1), t.Context()
+	for _, name := range []string{"a", "ow", "p"} {
+		c.must(c.admin.db().CreateIndex(ctx, waybill.Index{Name: name, Prefix: []byte(name), Fields: []string{"depot"}}, waybill.IndexOptions{}))
+	}
+	limited := api.NewKVClient(c.issue(team).dial(0))
+	require.NoError(t, ingest.New(c.KV(0), ingest.Limits{}).Reserve(ctx, api.NewJobID(), keys.Users, 1, 0))
+	_, err := limited.Lookup(ctx, &api.LookupRequest{Index: "ow"})
+	require.True(t, api.HasCode(err, api.Code_SPAN_BUSY), err)
+}
+
 // W2.
 func TestOnlyAWriterThatMayReadAnIndexReachesItsLocks(t *testing.T) {
 	c, ctx := startIndexed(t), t.Context()

@@ -139,7 +139,8 @@ func (p *Protocol) beginAmongEntries(ctx context.Context, indexes []*wire.Index,
 	for _, x := range indexes {
 		begin := &wire.ImportStep{Import: step.Import, Step: step.Step, OnExisting: wire.ImportStep_REPLACE, StatusTime: step.StatusTime}
 		if step.OnExisting == wire.ImportStep_RESERVE {
-			begin.Fills = wire.NewSpan(rows.Intersect(x.Rows()))
+			// All the rows, and not only this index's: a range keeps one span for a job, and may have entries of several indexes.
+			begin.Fills = wire.NewSpan(rows)
 		}
 		if _, err := p.gradually(ctx, x.Entries(), begin); err != nil {
 			return err
