@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/tallowmere/waybill/api/chainpb"
+	"github.com/tallowmere/waybill/internal/backups/archive"
 	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
@@ -15,7 +17,7 @@ import (
 // Remembers reports whether the cluster is known to have the history that one of its chains has up to a time. It must have
 // published a link that reaches so far, and each chain up to that one must have found the history of the one before (B10).
 // The tips of earlier chains prove nothing, since the cluster copies those from the storage.
-func Remembers(ctx context.Context, db *kv.DB, url string, chains chain.Part, number uint32, at hlc.Timestamp) (bool, error) {
+func Remembers(ctx context.Context, db *kv.DB, store blob.Store, url string, chains chain.Part, number uint32, at hlc.Timestamp) (bool, error) {
 	location, err := blob.ParseURL(url)
 	if err != nil {
 		return false, err
@@ -24,8 +26,17 @@ func Remembers(ctx context.Context, db *kv.DB, url string, chains chain.Part, nu
 	if err != nil || len(p.GetHead()) == 0 || p.Chain < number || covered(p) < at {
 		return false, err
 	}
+	// The record is written after its link. So if it is ahead of the caller's listing, one that is made now has what it names.
+	var later chain.Catalog
+	if number < p.Chain && !chains.Has(chain.ID{Chain: p.Chain}) {
+		if later, err = archive.Load(ctx, store); err != nil {
+			return false, err
+		}
+	}
+	// A chain that has expired since, or that only a pin keeps, is in the caller's listing alone.
+	find := func(number uint32) *chain.Chain { return cmp.Or(later.Find(number), chains.Find(number)) }
 	for ; number < p.Chain; number++ {
-		if !goesOnFrom(chains.Find(number), chains.Find(number+1)) {
+		if !goesOnFrom(find(number), find(number+1)) {
 			return false, nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/chainpb"
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/backups/blob"
 	"github.com/tallowmere/waybill/internal/backups/chain"
 	"github.com/tallowmere/waybill/internal/base/hlc"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -73,14 +74,14 @@ func lastReplacement(plan *chainpb.Plan) (at hlc.Timestamp) {
 
 // mayBeForeign reports whether the cluster may lack the outcomes of the commits that a plan brings. Its own backup can hold
 // history that it has lost. That history is of an earlier run, and the cluster has lost the record of the link too.
-func (r *run) mayBeForeign(ctx context.Context, chains chain.Part, plan *chainpb.Plan) (bool, error) {
+func (r *run) mayBeForeign(ctx context.Context, store blob.Store, chains chain.Part, plan *chainpb.Plan) (bool, error) {
 	if plan.Cluster != r.DB.Router().Node().Cluster {
 		return true, nil
 	}
 	if current, err := r.DB.Router().AwaitRun(ctx); err != nil || plan.AsOf > current.Began {
 		return false, err
 	}
-	own, err := backup.Remembers(ctx, r.DB, r.req.Url, chains, plan.Chain, plan.AsOf)
+	own, err := backup.Remembers(ctx, r.DB, store, r.req.Url, chains, plan.Chain, plan.AsOf)
 	return !own, err
 }
 

@@ -75,7 +75,7 @@ func (r *run) pinCurrent(ctx context.Context, store blob.Store) (plan *chainpb.P
 // completePlan takes all else that the job needs from the links that its plan came from.
 func (r *run) completePlan(ctx context.Context, store blob.Store, chains chain.Part, plan *chainpb.Plan) (err error) {
 	if !r.req.DryRun && (r.req.ReplaceSpan || !r.restoresOwnIDs()) {
-		if r.foreign, err = r.mayBeForeign(ctx, chains, plan); err != nil {
+		if r.foreign, err = r.mayBeForeign(ctx, store, chains, plan); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -186,6 +187,27 @@ func TestRestoreFromAnOlderChainLeavesOutcomesKnown(t *testing.T) {
 	}
 	c.coldCopy()
 	c.restore(waybill.RestoreOptions{AsOf: at, Span: new(waybill.Prefix("k/00")), IntoPrefix: []byte("audit/")})
+	require.Equal(t, waybill.TxnNotCommitted, c.status("unused").State)
+}
+
+// P4, bug 4273.
+func TestRestoreBesideAFullBackupLeavesOutcomesKnown(t *testing.T) {
+	c := seeded(t, 1)
+	c.backUp()
+	at := c.now("").at
+	c.backUp()
+	c.coldCopy()
+	// The restore writes its pin after it has listed the chains. The backup's own calls pass.
+	var held atomic.Bool
+	pinning := c.gate(1, func(call blobtest.Call) bool {
+		return (call.Op == blobtest.OpPut || call.Op == blobtest.OpPutIfAbsent) && strings.Contains(call.Name, "pin") && held.CompareAndSwap(false, true)
+	})
+	job, err := c.db.StartRestore(t.Context(), chainURL, waybill.RestoreOptions{AsOf: at, IntoPrefix: []byte("audit/")})
+	require.NoError(t, err)
+	pinning.await(t)
+	require.NoError(t, failureOf(c.db.Backup(t.Context(), chainURL, waybill.BackupOptions{Full: true})))
+	pinning.open()
+	require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
 	require.Equal(t, waybill.TxnNotCommitted, c.status("unused").State)
 }
 
