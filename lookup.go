@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/client/indexing"
+	"github.com/tallowmere/waybill/internal/client/kv"
 )
 
 // Query says which rows of an index a lookup finds. [Where] makes one.
@@ -52,6 +53,9 @@ func (db *DB) Lookup(ctx context.Context, q Query, opts ...ScanOption) iter.Seq2
 func (s Snapshot) Lookup(ctx context.Context, q Query, opts ...ScanOption) iter.Seq2[Row, error] {
 	if traced(ctx) {
 		return s.tracedLookup(ctx, q, slices.Clone(opts))
+	}
+	if s.ofPresent {
+		ctx = kv.WithPresentTime(ctx)
 	}
 	return scannedRows(q.run(opts, func(query *wire.IndexQuery) iter.Seq2[*wire.Row, error] {
 		query.Timestamp, query.Run = uint64(s.at), uint64(s.pin.Run())

@@ -8,7 +8,7 @@ const maxKeyBytes = 4096;
 
 /** Reads at one timestamp. If none is given, the first answer sets it, and no other read may be under way until then. */
 export class Snapshot {
-  /** Set if the caller named no time. Gets and scans say so, since they must not pass over the rows of a restore that was under way. */
+  /** Set if the caller named no time. Gets, scans and lookups say so, since they must not pass over the rows of a restore that was under way. */
   private readonly ofPresent: true | undefined;
   /** That of its time or else of its first answer, so that all its reads are of one history. */
   stamp?: string;
@@ -35,8 +35,12 @@ export class Snapshot {
     return { as_of: this.at, stamp: this.stamp };
   }
 
+  private get mannerOfLookups(): { ofPresent: boolean } {
+    return { ofPresent: this.at !== undefined && this.ofPresent === true };
+  }
+
   private get mannerOfGets(): { alone: boolean; ofPresent: boolean } {
-    return { alone: this.alone, ofPresent: this.at !== undefined && this.ofPresent === true };
+    return { alone: this.alone, ...this.mannerOfLookups };
   }
 
   private get fixed(): boolean {
@@ -89,7 +93,7 @@ export class Snapshot {
   /** Yields the pages of a lookup. Without `whole`, each has the timeout. */
   async *lookup(first: Json, call: CallOptions, whole?: Deadline): AsyncGenerator<{ rows: Row[]; read?: string }> {
     for (let request = first; ; ) {
-      const page = await this.transport.ask("/v1/lookup", { ...request, ...this.moment }, whole ?? this.transport.deadline(call));
+      const page = await this.transport.ask("/v1/lookup", { ...request, ...this.moment }, whole ?? this.transport.deadline(call), this.mannerOfLookups);
       this.note(page.read_timestamp, page.stamp);
       const rows = (page.rows as Json[]).map((row) => rowOf(row));
       const limit = request.limit === undefined ? undefined : (request.limit as number) - rows.length;

@@ -53,7 +53,10 @@ func (db *DB) ReadAlone(ctx context.Context, key []byte, at hlc.Timestamp, room 
 
 type presentTimeKey struct{}
 
-// WithPresentTime marks gets whose time is only the present at which their caller began to read, as in a transaction.
+// OfPresentHeader takes [WithPresentTime] to a node. It is no field, so that an older node serves such a read as it did before.
+const OfPresentHeader = "waybill-of-present"
+
+// WithPresentTime marks gets and lookups whose time is only the present at which their caller began to read, as in a transaction.
 // They must not pass over the rows of a restore that was under way then (I10).
 func WithPresentTime(ctx context.Context) context.Context {
 	return context.WithValue(ctx, presentTimeKey{}, true)

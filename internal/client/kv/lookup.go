@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/tallowmere/waybill/api"
 	"github.com/tallowmere/waybill/api/wire"
 	"github.com/tallowmere/waybill/internal/base/keys"
@@ -225,6 +227,9 @@ func withRowsForEntries(set span.Set) span.Set {
 }
 
 func (db *DB) pageAtNode(ctx context.Context, q *wire.IndexQuery) (page *wire.IndexPage, err error) {
+	if hasPresentTime(ctx) {
+		ctx = metadata.AppendToOutgoingContext(ctx, OfPresentHeader, "1")
+	}
 	err = db.atAnyNode(ctx, func(ctx context.Context, node wire.LookupsClient) (err error) {
 		page, err = node.Page(ctx, q)
 		return err

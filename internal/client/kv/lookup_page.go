@@ -267,6 +267,7 @@ func (p *pager) scanEntries(ctx context.Context, s span.Span, limit int) (*wire.
 		}
 	}
 	scan.LockOwner, scan.Claim = p.owner, p.claim
+	scan.OfPresent = scan.OfIndex && p.at != 0 && hasPresentTime(ctx)
 	if !p.certain && !p.entriesFresh {
 		scan.UncertainUntil = hlc.Max
 	}

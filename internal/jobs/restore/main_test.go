@@ -10,6 +10,7 @@ func TestMain(m *testing.M) {
 	simulate.Main(m,
 		// These use real sockets.
 		"TestGetsOfATransactionOverHTTPDoNotPassOverARestoresRows",
+		"TestLookupThatTookItsTimeDuringARestoreDoesNotPassOverItsRows",
 		"TestScanOverHTTPThatResumesAfterARestoreDoesNotPassOverItsRows",
 		"TestScanThatBeganDuringARestoreDoesNotPassOverItsRows",
 		"TestNoNodeIsReadyWhileAllKeysAreRestored",

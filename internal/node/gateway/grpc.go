@@ -103,12 +103,8 @@ func takesAnyTime(ctx context.Context) bool {
 	return slices.Contains(metadata.ValueFromIncomingContext(ctx, anyTimeHeader), "1")
 }
 
-// ofPresentHeader says that a get's time is only the present at which its transaction began.
-// It is no field, so that an older node serves such a get as it did before.
-const ofPresentHeader = "waybill-of-present"
-
 func markPresentTime(ctx context.Context) context.Context {
-	if slices.Contains(metadata.ValueFromIncomingContext(ctx, ofPresentHeader), "1") {
+	if slices.Contains(metadata.ValueFromIncomingContext(ctx, kv.OfPresentHeader), "1") {
 		return kv.WithPresentTime(ctx)
 	}
 	return ctx

@@ -28,7 +28,7 @@ func (s lookups) Page(ctx context.Context, q *wire.IndexQuery) (*wire.IndexPage,
 			return nil, auth.Report(ctx, err)
 		}
 	}
-	return lookupPage(ctx, holdingOf(ctx), q.Timestamp != 0 && q.InTxn, func(ctx context.Context) (*wire.IndexPage, error) { return s.db.LookupPage(ctx, q) })
+	return lookupPage(markPresentTime(ctx), holdingOf(ctx), q.Timestamp != 0 && q.InTxn, func(ctx context.Context) (*wire.IndexPage, error) { return s.db.LookupPage(ctx, q) })
 }
 
 func (s lookups) Refresh(ctx context.Context, req *wire.RefreshLookup) (*wire.RefreshLookupResponse, error) {
@@ -44,7 +44,7 @@ func (s lookups) Keep(ctx context.Context, req *wire.KeepLookups) (*wire.KeepLoo
 }
 
 func (s *service) Lookup(ctx context.Context, req *api.LookupRequest) (*api.LookupResponse, error) {
-	return holdingOf(ctx).lookup(ctx, req)
+	return holdingOf(ctx).lookup(markPresentTime(ctx), req)
 }
 
 func (h *holding) lookup(ctx context.Context, req *api.LookupRequest) (*api.LookupResponse, error) {
@@ -75,7 +75,7 @@ func (h *holding) httpLookup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	resp, err := h.lookup(r.Context(), req)
+	resp, err := h.lookup(markPresentTime(withHeaders(r)), req)
 	if err == nil {
 		h.answer(w, r, http.StatusOK, apijson.LookedUp(resp))
 	}

@@ -40,7 +40,7 @@ func markUnnamed(ctx context.Context, stamp string, readTimestamp hlc.Timestamp)
 // withHeaders returns a request's context, with the headers that count where a gRPC call has them.
 func withHeaders(r *http.Request) context.Context {
 	headers := metadata.MD{}
-	for _, name := range []string{clusterid.Header, anyTimeHeader, ofPresentHeader} {
+	for _, name := range []string{clusterid.Header, anyTimeHeader, kv.OfPresentHeader} {
 		headers[name] = r.Header.Values(name)
 	}
 	return metadata.NewIncomingContext(r.Context(), headers)

@@ -22,8 +22,13 @@ func (s *State) LastRestored() (last hlc.Timestamp) {
 
 // RestoredOver returns a restore that had reserved some of the keys at a time, and has committed since, or nil.
 func (s *State) RestoredOver(keys span.Span, ts hlc.Timestamp) *Import {
+	return s.CommittedAfter(keys, ts, func(imp *Import) bool { return imp.ReservedBy(ts) })
+}
+
+// CommittedAfter returns an import of some of the keys that matches and has committed after a time, or nil.
+func (s *State) CommittedAfter(keys span.Span, ts hlc.Timestamp, match func(*Import) bool) *Import {
 	for _, imp := range s.Imports {
-		if imp.ReservedBy(ts) && imp.Phase == Import_COMMITTED && ts < imp.Timestamp && imp.overlaps(keys.Start, keys.End) {
+		if imp.Phase == Import_COMMITTED && ts < imp.Timestamp && match(imp) && imp.overlaps(keys.Start, keys.End) {
 			return imp
 		}
 	}

@@ -109,20 +109,23 @@ func (h *core) checkWhole(id uint64, at hlc.Timestamp) error {
 	return nil
 }
 
-// checkRowsFilled is checkFilled for a lookup, which asks no range of rows unless it finds an entry (I10). Unlike a scan it is refused
-// until the outcome is known, so none that goes on after the commit has begun before it.
+// checkRowsFilled is checkFilled and checkNotOvertaken for a lookup, which asks no range of rows unless it finds an entry (I10).
+// Unlike a scan it is refused until the outcome is known.
 func (h *core) checkRowsFilled(req *wire.Request) error {
-	scan := req.Scan
-	imp := h.state.Undecided(req.Key, req.End, func(imp *command.Import) bool {
-		if imp.Fills == nil || imp.Opened > seesUpTo(req) {
+	seen, own := seesUpTo(req), req.Scan.OfRows
+	fills := func(imp *command.Import) bool {
+		if imp.Fills == nil || imp.Opened > seen {
 			return false
 		}
-		return len(scan.OfRows) == 0 || slices.ContainsFunc(scan.OfRows, func(rows *wire.Span) bool { return rows.Span().Overlaps(imp.Fills.Span()) })
-	})
-	if imp == nil {
-		return nil
+		return len(own) == 0 || slices.ContainsFunc(own, func(rows *wire.Span) bool { return rows.Span().Overlaps(imp.Fills.Span()) })
 	}
-	return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, is still filling keys that this lookup covers: wait until it has ended", imp.Id)
+	if imp := h.state.Undecided(req.Key, req.End, fills); imp != nil {
+		return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, is still filling keys that this lookup covers: wait until it has ended", imp.Id)
+	}
+	if imp := h.state.CommittedAfter(req.Span(), seen, fills); imp != nil && ofPresent(req) {
+		return api.Errorf(api.Code_SPAN_BUSY, "job %d, a restore, was filling keys that this lookup covers when it took its time: read again", imp.Id)
+	}
+	return nil
 }
 
 func (h *importer) indexStep(c *Call, now hlc.Timestamp) verdict {
