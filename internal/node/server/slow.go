@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
+	"github.com/tallowmere/waybill/internal/base/cores"
 	"github.com/tallowmere/waybill/internal/base/pace"
 	"github.com/tallowmere/waybill/internal/base/probe"
 	"github.com/tallowmere/waybill/internal/cluster/member"
@@ -38,7 +39,7 @@ func (inc *incarnation) watchSpeed(ctx context.Context) {
 		write, pulses := inc.liveness.Pulses()
 		now := slowness.Reading{Write: write, Read: read, Late: took - wait, Cores: (admin.CPUSeconds() - cpu) / took.Seconds()}
 		now.Stolen, now.Stalls = theft.Look(took, now.Cores), inc.store.Stalls()
-		now.Ousted = inc.store.Ousted()
+		now.Ousted, now.MostCores, now.Loaded = inc.store.Ousted(), cores.Available(), inc.admission.Loaded()
 		verdict, vitals := judge.Look(now, inc.peersOf(pulses))
 		if cold && !verdict.Slow() {
 			verdict, vitals.Slow = warmingVerdict, true

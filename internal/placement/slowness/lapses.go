@@ -69,5 +69,6 @@ func (l lapses) relapsed() (stores []wire.StoreID) {
 
 // namedByMost needs more than one peer's word, since to a node that keeps being cut off, it is all the others that lapse.
 func namedByMost(self wire.StoreID, peers []Peer) bool {
-	return most(peers, func(p Peer) bool { return slices.Contains(p.Vitals.GetRelapsed(), self) })
+	naming := count(peers, func(p Peer) bool { return slices.Contains(p.Vitals.GetRelapsed(), self) })
+	return naming >= min(2, len(peers)) && 2*naming > count(peers, func(Peer) bool { return true })
 }

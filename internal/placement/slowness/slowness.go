@@ -3,12 +3,13 @@
 //
 // Four times a second, each node measures its disk, its links and its timers, and tells the nodes that it shares ranges
 // with. Each then judges only itself. A symptom counts if it is bad in itself, and several times as bad as that of most
-// peers. So if most nodes are slow alike, none is, and no lease moves to a node that would serve it no better.
+// peers that are in touch. So if most nodes are slow alike, none is, and no lease moves to a node that would serve it no better.
 //
 // Time is counted in looks, and not read from a clock, so a pause of the process is one look however long it is.
 package slowness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -42,6 +43,9 @@ type Reading struct {
 	// Late is how long after its time the look came, and Cores how much CPU the process has used since the last.
 	Late  time.Duration
 	Cores float64
+	// MostCores is how many it could use, and Loaded says that clients' work is close to being late in it.
+	MostCores int
+	Loaded    bool
 	// Stolen is for how long in a second each core of the machine has waited for its host, since the last look.
 	Stolen time.Duration
 	// Stalls counts the leases that it has given up since its start, because their entries reached no follower.
@@ -97,7 +101,7 @@ type Judge struct {
 	stalls     uint64
 	stalledFor time.Duration
 
-	scores    map[Cause]score
+	scores    [len(symptoms)]score
 	probation Probation
 }
 
@@ -113,7 +117,7 @@ func (s score) plus(step int) score {
 
 // NewJudge returns the judge of a store that has just started, and is well.
 func NewJudge(self wire.StoreID) *Judge {
-	return &Judge{self: self, scores: map[Cause]score{}, probation: Probation{First: firstProbation}}
+	return &Judge{self: self, probation: Probation{First: firstProbation}}
 }
 
 // Look returns the verdict, and what the peers should be told.
@@ -132,22 +136,24 @@ func (j *Judge) Look(now Reading, peers []Peer) (Verdict, *wire.Vitals) {
 		Stolen: int64(mean.Stolen), Relapsed: j.lapses.relapsed(), Relapsing: namedByMost(j.self, peers),
 		Ousted: j.oustings.look(now.Ousted),
 	}
-	j.conclude(evidence{now: now, own: own, peers: peers, wasSlow: j.verdict.Slow(), stalled: j.stalledFor > 0})
+	inTouch := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.InTouch })
+	j.conclude(evidence{now: now, own: own, peers: inTouch, alone: len(peers) == 0, wasSlow: j.verdict.Slow(), stalled: j.stalledFor > 0})
 	own.Slow = j.verdict.Slow()
 	return j.verdict, own
 }
 
 func (j *Judge) conclude(e evidence) {
 	var cause Cause
-	for _, s := range symptoms {
-		j.scores[s.cause] = j.scores[s.cause].plus(s.step(e))
-		if cause == "" && j.scores[s.cause].ailing {
+	for i, s := range symptoms {
+		e.ailing = j.scores[i].ailing
+		j.scores[i] = j.scores[i].plus(s.step(e))
+		if cause == "" && j.scores[i].ailing {
 			cause = s.cause
 		}
 	}
 	j.probation.Look(cause != "")
 	// Nodes that were slow one after another must not leave all the leases to a few.
-	if 2*count(e.peers, func(p Peer) bool { return p.Vitals.GetSlow() }) >= len(e.peers) && cause == "" {
+	if slow := count(e.peers, func(p Peer) bool { return p.Vitals.GetSlow() }); 2*slow >= len(e.peers) && (slow > 0 || e.alone) && cause == "" {
 		j.probation.End()
 	}
 	switch {
@@ -171,5 +177,5 @@ func count(peers []Peer, match func(Peer) bool) (n int) {
 	return n
 }
 
-// most reports whether those are over half of all peers. Leases cannot go to the silent ones.
+// most reports whether those are over half of the peers.
 func most(peers []Peer, match func(Peer) bool) bool { return 2*count(peers, match) > len(peers) }

@@ -42,18 +42,32 @@ const (
 	punctual, farBusier = 5 * time.Millisecond, 2
 )
 
-var symptoms = []struct {
+var symptoms = [...]struct {
 	cause Cause
 	step  func(evidence) int
-}{{CPU, evidence.cpu}, {Writes, evidence.writes}, {Reads, evidence.reads}, {Link, evidence.link}, {Relapses, evidence.relapses}, {Stalls, evidence.stalls}, {Silences, evidence.silences}}
+}{
+	{CPU, evidence.cpu},
+	{CPU, evidence.starved},
+	{Writes, evidence.writes},
+	{Reads, evidence.reads},
+	{Link, evidence.link},
+	{Relapses, evidence.relapses},
+	{Stalls, evidence.stalls},
+	{Silences, evidence.silences},
+}
 
 // evidence is all that is known at one look.
 type evidence struct {
-	now     Reading
-	own     *wire.Vitals
-	peers   []Peer
+	now Reading
+	own *wire.Vitals
+	// peers are those in touch. The others say nothing of how quick a node can be, and a lost zone is half of them.
+	peers []Peer
+	// alone says that the node has no peers at all.
+	alone   bool
 	wasSlow bool
 	stalled bool
+	// ailing says that the symptom which is being judged makes the node slow already.
+	ailing bool
 }
 
 // slow is the rule for every time. theirs gives a peer's, and whether that may be compared.
