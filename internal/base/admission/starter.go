@@ -28,6 +28,8 @@ type Starter struct {
 	passed            chan struct{}
 	// full says that a caller has found no place since the last Tick.
 	full atomic.Bool
+	// blocked counts the callers that wait for one.
+	blocked atomic.Int64
 	// unstarted may pass limit by one for each caller that is running at that moment.
 	unstarted atomic.Int64
 	limit     int64
@@ -72,6 +74,9 @@ func (s *Starter) Tick(stall Stall) {
 	s.spare.Store(min(max(int64(stall.calls), int64(float64(had)*sparesKept)), most))
 }
 
+// Crowded reports whether a caller waits for a place, or has since the last Tick.
+func (s *Starter) Crowded() bool { return s.full.Load() || s.blocked.Load() > 0 }
+
 func (s *Starter) takePlace(ctx context.Context) (spare, ok bool) {
 	if ctx.Err() != nil {
 		return false, false
@@ -87,6 +92,8 @@ func (s *Starter) takePlace(ctx context.Context) (spare, ok bool) {
 	}
 	s.spareTaken.Add(-1)
 	s.full.Store(true)
+	s.blocked.Add(1)
+	defer s.blocked.Add(-1)
 	select {
 	case s.running <- struct{}{}:
 		return false, true

@@ -62,9 +62,9 @@ func (c *call) pause(ctx context.Context) bool {
 	held := c.queued
 	if c.searcher == nil && !c.hasHolder(r.reachable) {
 		c.noteFailover()
-		if c.searcher = r.searches.join(ctx, c.route); c.searcher == nil {
+		if evicted := c.joinSearch(ctx); c.searcher == nil {
 			c.endPass()
-			return ctx.Err() == nil
+			return !evicted && ctx.Err() == nil
 		}
 	}
 	if c.endPass() {

@@ -36,6 +36,8 @@ type search struct {
 	passes  int
 	// due is when the pause before the next pass ends, once that has begun.
 	due time.Time
+	// placed has what fails each of the members that wait in a place of DB.Go.
+	placed map[*context.CancelCauseFunc]bool
 }
 
 // searcher is one call's time at the head of a search.
@@ -70,16 +72,21 @@ func (r *Router) Absent(key []byte) bool {
 }
 
 // join waits until the caller is the searcher for the route's range, and must leave. It returns nil if the search or
-// ctx has ended first.
-func (s *holderSearches) join(ctx context.Context, route *wire.Route) *searcher {
+// ctx has ended first. Unless evict is nil, it ends ctx, and evictFromLost may call it meanwhile.
+func (s *holderSearches) join(ctx context.Context, route *wire.Route, evict context.CancelCauseFunc) *searcher {
 	s.mu.Lock()
 	found := s.searches[route.Range.Id]
 	if found == nil {
 		found = &search{rangeID: route.Range.Id, began: time.Now(), missed: route.Holder, queue: pace.NewQueue(1), ended: make(chan struct{})}
+		found.placed = map[*context.CancelCauseFunc]bool{}
 		s.searches[found.rangeID] = found
 		s.active.Add(1)
 	}
 	found.members++
+	if evict != nil {
+		found.placed[&evict] = true
+		defer s.forget(found, &evict)
+	}
 	s.mu.Unlock()
 	if !found.queue.Enter(ctx, found.ended) {
 		s.drop(found, false)

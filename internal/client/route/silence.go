@@ -81,6 +81,9 @@ func (r *Router) watchLinks(ctx context.Context) {
 			n.tick()
 		}
 		resting = r.backlog.tick(r.mono()) && resting
+		if r.starter.Crowded() {
+			r.searches.evictFromLost()
+		}
 		r.starter.Tick(stall)
 		if len(offsets) > 0 {
 			slices.Sort(offsets) // the median, so that one bad clock does not lead
