@@ -157,7 +157,8 @@ func (f findings) judgeCurrent(r report) {
 		if all[store].Unvouched {
 			why = "has restarted, and is not vouched for yet"
 		}
-		r.problem("Node %d %s in %s: %s. Stop no other node meanwhile. If this lasts, check its disk and network.",
+		r.problem("Node %d %s in %s: %s. Stop no other node meanwhile. If this lasts, check its CPU, disk and network, "+
+			"or move its replicas to other nodes with 'waybill node decommission %[1]d'.",
 			wire.NodeOf(store), why, count(len(behind[store]), "range"), examples(behind[store]))
 	}
 	for _, names := range slices.Sorted(maps.Keys(apart))[:min(len(apart), maxExamples)] {

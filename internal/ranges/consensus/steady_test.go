@@ -215,7 +215,13 @@ func (w *world) take(i int) *wire.RangeMessage {
 }
 
 func (w *world) misbehave(random *rand.Rand, m *member) {
-	switch n := random.IntN(17); {
+	switch n := random.IntN(20); {
+	case n == 19:
+		m.Supply(uint32(1+random.IntN(len(w.members))), random.Uint64N(m.LastIndex()+2))
+	case n == 18:
+		m.SendPortion()
+	case n == 17:
+		m.Withhold(uint32(1 + random.IntN(len(w.members))))
 	case n >= 15:
 		m.CampaignWithout(1 + (m.serial+uint32(n-15))%3)
 	case n == 14:

@@ -28,6 +28,8 @@ type reshaper struct {
 	placed time.Time
 	// inquiry is the store whose answer a handoff waits for, until the replica has taken note.
 	inquiry atomic.Uint32
+	// nudged is for TakeNudge.
+	nudged atomic.Bool
 }
 
 // informed returns the shaper, ready for a decision.
@@ -67,6 +69,9 @@ func (h *Holder) TakeInquiry() wire.StoreID {
 	return h.reshaper.inquiry.Swap(0)
 }
 
+// TakeNudge reports whether a request has waited for followers to be ready, since the last call.
+func (h *Holder) TakeNudge() bool { return h.reshaper.nudged.Load() && h.reshaper.nudged.Swap(false) }
+
 // finishReplicaChange sees to a change that nobody is asking for any more.
 func (h *reshaper) finishReplicaChange(mono time.Duration) {
 	h.carryOut(nil, h.informed(mono).finishReplicaChange())
@@ -94,6 +99,7 @@ func (h *reshaper) carryOut(c *Call, m move) verdict {
 		h.inquiry.Store(m.inquire)
 		h.wake(false)
 	case m.nudge:
+		h.nudged.Store(true)
 		h.wake(false)
 	}
 	return m.verdict

@@ -33,6 +33,7 @@ type view struct {
 	metAt, slowWrite time.Duration
 	lost             bool
 	slow             bool
+	pace             time.Duration
 	promise          *wire.Promise
 
 	wentBack, lostKnowing hlc.Timestamp
@@ -43,6 +44,7 @@ func (p *Peer) publish(from *peer) {
 	p.view.Store(&view{
 		grant: from.grant, support: from.support, seen: from.seen, admitted: from.checked(), metAt: from.metAt, slowWrite: from.slowWrite, promise: from.promise,
 		lost: from.lost, wentBack: from.wentBack, lostKnowing: from.lostKnowing, unheard: from.unheard, slow: from.session.request.GetVitals().GetSlow(),
+		pace: paceOf(from.session.request),
 	})
 }
 

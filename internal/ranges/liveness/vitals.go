@@ -79,3 +79,17 @@ func (p *Peer) QuickDisk(now time.Duration) bool {
 	last := p.view.Load().slowWrite
 	return last == 0 || now >= last+quickAfter
 }
+
+// Pace returns about how long a slow peer may take over a message that needs a sync, even with no backlog. It is zero for any other.
+func (p *Peer) Pace() time.Duration { return p.view.Load().pace }
+
+// paceOf goes by what a store has told. Its timers are late by half of each time that it stands still, and an answer may meet two.
+func paceOf(r *wire.SupportRequest) time.Duration {
+	const longest = time.Second
+	v := r.GetVitals()
+	if !v.GetSlow() {
+		return 0
+	}
+	within := func(told int64) time.Duration { return min(max(time.Duration(told), 0), longest) }
+	return min(4*within(v.Lateness)+within(r.WriteTime)+within(v.RoundTrip), longest)
+}

@@ -37,6 +37,8 @@ type Config struct {
 	Backlog func() time.Duration
 	// Stuck, if set, reports whether the store's leases should be taken from it though it speaks. Of the book, it may use only Backlog.
 	Stuck func() bool
+	// Slow, if set, reports whether the store has been found far slower than its peers.
+	Slow func() bool
 }
 
 // Book is one store's permits, in both directions.

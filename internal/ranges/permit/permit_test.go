@@ -77,6 +77,26 @@ func TestStoreThatStoodStillBlamesNobody(t *testing.T) {
 	})
 }
 
+// It runs for less than two looks at a time.
+func TestSlowStoreThatKeepsStandingStillFindsAnotherSilent(t *testing.T) {
+	for _, hearsOthers := range []bool{true, false} {
+		withStore(t, func(s *store) {
+			s.cfg.Slow = func() bool { return true }
+			s.Watch(other, nil, func(bool) {})
+			for stills := range 4 {
+				time.Sleep(lookGap + time.Millisecond)
+				require.Equal(t, hearsOthers && stills >= stillsUntilSilent, s.Silent(other))
+				if hearsOthers {
+					s.Heard(other + 1)
+				}
+				s.stood.Add(int64(135 * time.Millisecond))
+			}
+			s.Heard(other)
+			require.False(t, s.Silent(other))
+		})
+	}
+}
+
 // L4, L12, L13.
 func TestRevocationWaitsForThePermitAndIsListedUntilHeeded(t *testing.T) {
 	withStore(t, func(s *store) {

@@ -25,7 +25,10 @@ const (
 	// After a gap of stillTime, nobody is silent until there have been two more looks. If it was a gap in all that this store
 	// hears, the network may have stood still, and the others have one look to arrive too.
 	stillTime = 6 * lookGap
-	hailGap   = 50 * time.Millisecond
+	// A slow store may never run for long enough to make those looks, and could then help to replace nobody. It goes by
+	// the times that it has stood still since its hail, and heard other stores in between. After so many, an answer would have come.
+	stillsUntilSilent = 2
+	hailGap           = 50 * time.Millisecond
 	// A store that can send but not receive would never be silent. So it tells those that it finds silent, who then neither
 	// hear nor permit it. They hail it meanwhile, so it does that only once no hail has come for deafTime.
 	deafTime = hailGap * 3 / 2
@@ -37,6 +40,9 @@ type watch struct {
 	// looked is when the last look was, and ends when they stop. credit is how long they have found nothing.
 	looked, ends, credit time.Duration
 	hailDue              time.Duration
+	// stills counts the gaps of stillTime towards stillsUntilSilent, and resumed is when the last of them ended.
+	stills  int
+	resumed time.Duration
 	// silent says that the store was found so, and has not been heard since.
 	silent  bool
 	waiting []func(silent bool)
@@ -56,7 +62,7 @@ func (b *Book) Watch(store wire.StoreID, others []wire.StoreID, done func(silent
 	w, now := &p.watch, b.cfg.Mono()
 	begins := now >= w.ends
 	if begins {
-		*w = watch{looked: now, silent: w.silent, waiting: w.waiting}
+		*w = watch{looked: now, resumed: now, silent: w.silent, waiting: w.waiting}
 	}
 	w.ends = now + watchTime
 	p.watched.Store(true)
@@ -133,7 +139,7 @@ func (p *Pair) patience() time.Duration {
 func (p *Pair) silent(now time.Duration) bool {
 	w := &p.watch
 	settled := now < w.looked+stillTime && now >= time.Duration(p.book.resumed.Load())+lookGap
-	return w.credit >= p.patience() && settled && now >= p.giving.until
+	return (w.credit >= p.patience() && settled || w.stills >= stillsUntilSilent && now < w.ends) && now >= p.giving.until
 }
 
 func (p *Pair) look() {
@@ -149,10 +155,14 @@ func (p *Pair) look() {
 	if now >= w.looked+stillTime {
 		stoodStill.Hit()
 		w.credit = min(w.credit, p.patience()-2*lookGap)
+		if slow := p.book.cfg.Slow; slow != nil && slow() && w.hailDue != 0 && time.Duration(p.book.heard.Load()) > w.resumed {
+			w.stills++
+		}
+		w.resumed = now
 	}
 	over := now >= w.ends
 	if w.looked = now; over {
-		w.credit = 0
+		w.credit, w.stills = 0, 0
 	}
 	silent := p.silent(now)
 	if silent && !w.silent {

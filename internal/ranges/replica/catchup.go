@@ -83,10 +83,14 @@ type longCatchUp struct {
 	recalledUntil time.Duration
 }
 
-// paceFollowers sets aside a follower that is out of touch, and recalls one that is back when its turn comes.
+// paceFollowers sets aside a follower that is out of touch or rationed, and recalls one that is back when its turn comes.
 // It reports whether the group should be polled again: only a poll with nothing to do makes it steady, and only a steady group
 // keeps a follower aside.
 func (r *Replica) paceFollowers(now time.Duration) (poll bool) {
+	rationed, poll := r.rationFollower(now)
+	if rationed {
+		return poll
+	}
 	aside, lacks := r.group.Aside()
 	var absent uint32
 	r.group.Followers(func(f consensus.Follower) {

@@ -293,7 +293,7 @@ func (r *Replica) followTick(now time.Duration) (due time.Duration) {
 		r.setHint(lease.ID{})
 	}
 	if e.ledTerm != 0 {
-		if now >= e.releases.due+r.othersBacklog() || e.releases.due == 0 {
+		if now >= e.releases.due+max(r.othersBacklog(), r.slowPace()) || e.releases.due == 0 {
 			e.releases.sent(now)
 			r.release()
 		}
@@ -324,6 +324,11 @@ func (r *Replica) campaign(now time.Duration) {
 	campaigned.Hit()
 	r.ousting.term = 0
 	r.election.postpone(now, r.stretched(campaignGap))
+	if pace := r.slowPace(); pace != 0 {
+		// A new poll would throw away the vote that is on its way.
+		r.election.due += 2 * pace
+		r.ousting.next = max(r.ousting.next, now+2*pace)
+	}
 	r.openBallot()
 	if absent := r.onlyAbsent(); absent != 0 && r.election.backoff < pairedBackoff {
 		r.group.CampaignWithout(absent)

@@ -32,7 +32,7 @@ const (
 	hedgePatience = 100 * time.Millisecond
 	// It declines sooner if it lacks an entry, which a silent holder may have sent only to others. Then only an election helps.
 	behindPatience = 15 * time.Millisecond
-	// A voter that has yet to answer is asked again only after askAgain, and its backlog.
+	// A voter that has yet to answer is asked again only after askAgain, its backlog and its pace.
 	askAgain = 10 * time.Millisecond
 	// hedgePoll is the least time between two looks at reads that wait.
 	hedgePoll = 500 * time.Microsecond
@@ -285,7 +285,9 @@ func (r *Replica) askVoters(wanted uint64, now time.Duration) {
 	h := r.hedges.canvass
 	h.round++
 	for i := range h.voters {
-		if v := &h.voters[i]; v.told.GetRound() < wanted && (v.asked == 0 || now >= v.asked+askAgain+r.env.Permits.Backlog(v.Store)) {
+		v := &h.voters[i]
+		patience := askAgain + r.env.Permits.Backlog(v.Store) + r.env.Liveness.Peer(v.Store).Pace()
+		if v.told.GetRound() < wanted && (v.asked == 0 || now >= v.asked+patience) {
 			v.asked, r.hedges.hurry = now, true
 			r.tell(v.Replica, &wire.RangeMessage{Kind: wire.RangeMessage_ASK, Urgent: true, Telling: &wire.Telling{Round: h.round}})
 		}

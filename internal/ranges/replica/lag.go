@@ -14,6 +14,14 @@ type lag struct {
 	due  time.Duration
 }
 
+// overdue returns for how long a follower whose log ends at match has been known to lack an entry.
+func (l *lag) overdue(match uint64, now time.Duration) time.Duration {
+	if l.due == 0 || match >= l.goal {
+		return 0
+	}
+	return now - (l.due - lagTime)
+}
+
 // note is told where the follower's log and the leader's end.
 func (l *lag) note(match, last uint64, now time.Duration) {
 	switch {

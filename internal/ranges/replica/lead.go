@@ -47,8 +47,11 @@ type leadership struct {
 	promptUntil, clumpEnds, proposed time.Duration
 
 	longCatchUp
-	offer offer
-	calm  calm
+	rationing rationing
+	// nudgedUntil ends the nudgeTime.
+	nudgedUntil time.Duration
+	offer       offer
+	calm        calm
 	// deadline is when to step down unless things get better, or zero.
 	deadline       time.Duration
 	handingOff     bool
@@ -160,6 +163,7 @@ func (r *Replica) resign() {
 		r.backing.Summarised(lead.ID, r.holder.Stop())
 	}
 	r.recall.end()
+	r.endRationing()
 	r.backing.Released(lead.ID)
 	now := r.env.Mono()
 	r.lead, r.election = nil, election{ledTerm: lead.Term, resigned: now, leaving: lead.handingOff && r.hint.Holder == r.env.Store}
@@ -190,7 +194,7 @@ func (r *Replica) dropHolder(lost bool) {
 
 // claim asks each follower for what is still wanted of it, and reports whether a live one was asked.
 func (r *Replica) claim(now time.Duration) (asked bool) {
-	lead, due, active := r.lead, now >= r.lead.claims.due, false
+	lead, due, active, sent := r.lead, now >= r.lead.claims.due, false, false
 	aside, _ := r.group.Aside()
 	for _, to := range r.desc().Replicas {
 		prior := lead.Question(to.Store)
@@ -204,15 +208,22 @@ func (r *Replica) claim(now time.Duration) (asked bool) {
 			continue
 		}
 		asked, active = true, active || to.Serial != aside
-		due = due && (lead.claims.tries == 0 && to.Serial != aside || r.mayRepeat(now, lead.claims))
+		if due && (lead.claims.tries > 0 || to.Serial == aside) {
+			gotTurn := r.mayRepeat(now, lead.claims)
+			if !gotTurn && lead.claims.tries == 0 {
+				continue // The others' first claims neither wait for this one, nor go again until it has gone.
+			}
+			due = gotTurn
+		}
 		due = due && !r.claimAwaitsPermit(to, now)
 		if due {
 			r.sendClaim(to, now)
+			sent = true
 		}
 	}
 	if !asked {
 		lead.claims.heeded(now)
-	} else if due {
+	} else if due && sent {
 		lead.claims.sent(now)
 	}
 	// A follower that restarted, or lost a message, may have the whole log and not know it is committed.
@@ -246,6 +257,9 @@ func (r *Replica) backed(by *wire.Replica, m *wire.RangeMessage) {
 	f.hedged, f.permitted = m.Hedged, m.Permits
 	r.group.Locate(by.Serial, m.RejectHint)
 	news := lead.Backed(by.Store, m.Epoch)
+	if news && !lead.served && r.env.Liveness.Peer(by.Store).Slow() {
+		r.group.Supply(by.Serial, m.RejectHint)
+	}
 	r.noteSplit(f)
 	r.noteAnswer(f)
 	r.noteOdd(f, m.Odd)
@@ -410,7 +424,7 @@ func (r *Replica) leadTick(now time.Duration) (due time.Duration) {
 		due = min(due, upkeep)
 	}
 	probeDue := r.awaitFollowers(now)
-	due = min(due, probeDue)
+	due = min(due, probeDue, r.portionDue(now))
 	switch {
 	case h != nil && r.cannotCommit(now):
 		r.giveUp(now)
@@ -433,11 +447,12 @@ func (r *Replica) probe(now time.Duration) (behind bool) {
 	aside, _ := r.group.Aside()
 	last := r.group.Followers(func(f consensus.Follower) {
 		known := lead.follower(f.Serial)
-		if r.inTouch(r.member(f.Serial).Store) && (f.Serial != aside || !r.recall.queued && !r.awaitsSplit(r.member(aside), now)) {
+		rationed := f.Serial == lead.rationing.serial
+		if !rationed && r.inTouch(r.member(f.Serial).Store) && (f.Serial != aside || !r.recall.queued && !r.awaitsSplit(r.member(aside), now)) {
 			lowest = min(lowest, f.Match)
 			stuck = stuck || f.Serial != aside && f.Match == known.match && f.Match < lead.last
 		}
-		if !known.caughtUp && f.Match > known.match && f.Match < lead.last && now >= known.retained+lagTime {
+		if !known.caughtUp && (rationed || f.Match > known.match) && f.Match < lead.last && now >= known.retained+lagTime {
 			known.retained = now
 			r.env.Host.Retain(raftlog.Want{Group: r.id, Above: f.Match})
 		}

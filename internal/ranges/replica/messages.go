@@ -197,6 +197,7 @@ func (r *Replica) Receive(store wire.StoreID, m *wire.RangeMessage) {
 			r.countVote(store, m)
 		default:
 			r.group.Step(m)
+			r.heedPortion(m.From)
 		}
 	case wire.RangeMessage_CLAIM:
 		r.claimed(from, m)

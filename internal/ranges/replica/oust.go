@@ -38,6 +38,8 @@ type ousting struct {
 	// replica's vote, or the other party to its handoff. That one is looked after from check on.
 	next, check time.Duration
 	candidate   wire.StoreID
+	// askAgain is the earliest time at which a slow store asks the others to stand once more. Each call that it holds would have it ask.
+	askAgain time.Duration
 }
 
 func (o *ousting) lookAfter(store wire.StoreID, now time.Duration) {
@@ -120,6 +122,12 @@ func (r *Replica) oust(store wire.StoreID, least lease.Standing) {
 		return // An ordinary campaign needs no revocation now.
 	}
 	if r.standing() < least {
+		if now < o.askAgain {
+			return
+		}
+		if least == lease.Fit && r.env.Liveness.Slow() {
+			o.askAgain = now + electionTime
+		}
 		for _, other := range r.desc().Replicas {
 			if other.Store != store && other.Store != r.env.Store && least == lease.Fit {
 				r.tell(other, &wire.RangeMessage{Kind: wire.RangeMessage_WANTED, PriorHolder: store, Urgent: true})
@@ -133,8 +141,8 @@ func (r *Replica) oust(store wire.StoreID, least lease.Standing) {
 	polledToOust.Hit()
 	r.watchOthers() // It may be this store that is cut off.
 	o.candidate = 0
-	o.term, o.against, o.next = r.group.Status().Term+1, against, now+pollTime
-	r.election.giveWay(now, campaignGap)
+	o.term, o.against, o.next = r.group.Status().Term+1, against, now+pollTime+r.slowPace()
+	r.election.giveWay(now, campaignGap+r.slowPace())
 	r.openBallot()
 	r.group.CampaignWithout(silent.Serial)
 }
@@ -229,7 +237,7 @@ func (r *Replica) answerIfSilent(store, candidate wire.StoreID, poll *wire.Range
 func (r *Replica) revokeIfAgreed(promise *wire.RangeMessage) {
 	o := &r.ousting
 	if _, bound := r.backing.Bound(); promise.Term == o.term && (!bound || r.backing.Revocable(o.against) && r.revoke()) {
-		o.next = r.env.Mono() + r.stretched(campaignGap)
+		o.next = r.env.Mono() + r.stretched(campaignGap) + 2*r.slowPace()
 		r.election.due = o.next
 	}
 }

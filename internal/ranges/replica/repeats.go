@@ -13,7 +13,7 @@ func (r *Replica) needsAnswers() bool {
 
 // mayRepeat is asked when a repeat is due. One turn does for all that are due at the same time.
 func (r *Replica) mayRepeat(now time.Duration, p repeat) bool {
-	if now < max(p.due, r.lead.began)+2*r.othersBacklog() {
+	if now < max(p.due, r.lead.began)+max(2*r.othersBacklog(), r.slowPace()) {
 		return false
 	}
 	if r.lead.repeated != now && !r.needsAnswers() {

@@ -41,6 +41,7 @@ type Env struct {
 	Leftover       func(*wire.Descriptor) bool
 	LeftoverAudits *rate.Limiter
 	CatchUps       *CatchUps
+	Intakes        Intakes
 	OddKeys        OddKeys
 	Births         Births
 	Elections      Turns
@@ -54,6 +55,7 @@ type Env struct {
 	Hedging        Hedging
 	// Published counts the routes that replicas have replaced.
 	Published atomic.Uint64
+	waiting   waitingSum
 }
 
 // Host is what a replica needs from its store. No method blocks but Ask and SendCopy.
@@ -158,8 +160,9 @@ type Replica struct {
 	ousting  ousting
 	// revoked is the highest term of this replica's that a follower has revoked. It may be used on any goroutine.
 	revoked atomic.Uint64
-	// turn is for an election, recall for a follower that has returned, and repeating for one that does not answer.
-	turn, recall, repeating turn
+	// turn is for an election, recall for a follower that has returned, repeating for one that does not answer, and portion
+	// for one that is rationed.
+	turn, recall, repeating, portion turn
 	// wantedUntil is how long a request that could not be served is taken to wait. It may be used on any goroutine.
 	wantedUntil atomic.Int64
 	// newborn says that the range began after the store did, so no promise can have been forgotten.

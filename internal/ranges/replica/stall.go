@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/waybill/api/wire"
@@ -59,14 +60,33 @@ func (r *Replica) cannotCommit(now time.Duration) bool {
 	if now < max(s.gained+stallPatience, s.excused) || !lease.Majority(r.desc(), others) {
 		return false
 	}
-	bytes := 0
-	for _, other := range r.env.Host.Overlapping(keys.All) {
-		if h := other.Holder(); h != nil {
-			bytes += h.WaitingBytes()
-		}
-	}
+	bytes := r.env.waitingBytes(now)
 	s.excused = s.gained + min(stallPatience+stallPatiencePerMiB*time.Duration(bytes>>20), mostStallPatience)
 	return now >= s.excused
+}
+
+// waitingSum is the last count of what a store's holders have on the way.
+type waitingSum struct {
+	mu    sync.Mutex
+	bytes int
+	until time.Duration
+}
+
+// waitingBytes visits all replicas, and thousands may stall at once. So one count does for all that ask within a moment.
+func (env *Env) waitingBytes(now time.Duration) int {
+	const moment = 100 * time.Millisecond
+	sum := &env.waiting
+	sum.mu.Lock()
+	defer sum.mu.Unlock()
+	if now >= sum.until {
+		sum.bytes, sum.until = 0, now+moment
+		for _, r := range env.Host.Overlapping(keys.All) {
+			if h := r.Holder(); h != nil {
+				sum.bytes += h.WaitingBytes()
+			}
+		}
+	}
+	return sum.bytes
 }
 
 // giveUp is stepDown for a holder that cannot commit.

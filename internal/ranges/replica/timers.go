@@ -109,3 +109,25 @@ func (r *Replica) awaitsAnswers(now time.Duration) bool {
 	}
 	return now < r.election.due+startRounds*r.othersBacklog()
 }
+
+// slowPace returns how long an answer may take if a majority needs a slow store, and otherwise zero. A store that stands still
+// for most of the time has its messages wait in its sockets, so its backlog alone does not show that.
+func (r *Replica) slowPace() time.Duration {
+	pace := lease.Needed(r.desc(), func(store wire.StoreID) time.Duration {
+		switch pace := r.env.Liveness.Peer(store).Pace(); {
+		case store == r.env.Store:
+			return 0
+		case !r.env.Liveness.InTouch(store):
+			return Never
+		case pace != 0:
+			return pace + r.env.Permits.Backlog(store)
+		case r.env.Permits.Unheard(store):
+			return Never
+		}
+		return 0
+	})
+	if pace == Never {
+		return 0
+	}
+	return pace
+}

@@ -36,6 +36,11 @@ type Turns struct {
 	waiting []func()
 }
 
+// turnSource is a Turns or an intake.
+type turnSource interface {
+	take(late func() bool, later func(end func())) (end func())
+}
+
 // turn is a replica's claim to one.
 type turn struct {
 	// offered says that the replica is being ticked because its turn has come.
@@ -74,7 +79,7 @@ func (r *Replica) mayCampaign(now time.Duration) bool {
 
 // takeTurn reports whether the replica has a new turn. If not, it has a tick once it can take one.
 // late may be nil. Otherwise it reports, on any goroutine, whether the work waits for a long queue.
-func (r *Replica) takeTurn(t *turn, of *Turns, late func() bool) bool {
+func (r *Replica) takeTurn(t *turn, of turnSource, late func() bool) bool {
 	switch {
 	case t.offered:
 		t.offered = false

@@ -10,9 +10,10 @@
 // Raft's own messages. Etcd's Raft runs only for elections, changes of replicas, lost messages and followers that lag.
 // A follower that is absent or has missed entries is left aside, and sent nothing. A store recalls those at 50,000
 // entries a second, or at once if a majority needs them, so that a returning node does not hold up its peers. That node
-// gets no leases until it has caught up. An idle range has no goroutine, tick or message. Replicas change through a
-// learner and a joint configuration. A snapshot is a copy of the applied state; the receiver installs it and reopens
-// the range as after a restart.
+// gets no leases until it has caught up. A slow store that answers late is rationed: it stays aside wherever the others
+// are a majority, and gets its entries in portions, no faster than it answers. An idle range has no goroutine, tick or
+// message. Replicas change through a learner and a joint configuration. A snapshot is a copy of the applied state; the
+// receiver installs it and reopens the range as after a restart.
 //
 //   - R1: The Raft log drops no entry whose writes the engine has not flushed.
 //   - R2: After a crash, a replica's readable rows are exactly those of its stored applied index.

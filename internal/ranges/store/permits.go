@@ -10,7 +10,7 @@ import (
 func (s *Store) openPermits() {
 	network := s.cfg.Network
 	s.env.Permits = permit.NewBook(permit.Config{
-		Self: s.cfg.ID, Backlog: s.backlog, Stuck: s.stuck,
+		Self: s.cfg.ID, Backlog: s.backlog, Stuck: s.stuck, Slow: s.cfg.Liveness.Slow,
 		Clock: s.cfg.Clock, Mono: s.cfg.Liveness.Mono, Reactor: s.cfg.Reactor, Arrived: host{s}.ViewChanged, Spare: s.cfg.Liveness.Carry,
 		Support: func(store wire.StoreID) lease.Peer { return s.cfg.Liveness.Peer(store) },
 		Send:    func(to wire.StoreID, note *wire.PermitNote) { network.Send(to, permitMessage(note)) },

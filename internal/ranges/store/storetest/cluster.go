@@ -72,6 +72,7 @@ type node struct {
 	old, retired atomic.Bool
 	abandoned    atomic.Bool
 	lag          atomic.Int64
+	throttle     throttle
 	answerLag    atomic.Int64
 	asks         atomic.Int64
 	running      atomic.Pointer[process]
@@ -223,10 +224,13 @@ func (c *Cluster) Store(id wire.StoreID) *store.Store { return c.node(id).runnin
 func (c *Cluster) Engine(id wire.StoreID) *mvcc.Engine { return c.node(id).running.Load().engine }
 
 // SetSlow has a running store take itself for slow, and say so to its peers.
-func (c *Cluster) SetSlow(id wire.StoreID) {
+func (c *Cluster) SetSlow(id wire.StoreID) { c.SetLate(id, 0) }
+
+// SetLate is SetSlow for a store that also says how late its timers are.
+func (c *Cluster) SetLate(id wire.StoreID, by time.Duration) {
 	live := c.node(id).running.Load().live
 	live.SetSlow(true)
-	live.Tell(&wire.Vitals{Slow: true})
+	live.Tell(&wire.Vitals{Slow: true, Lateness: int64(by)})
 }
 
 // Crash stops a store as a loss of power would.

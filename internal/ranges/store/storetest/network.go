@@ -93,7 +93,10 @@ func (n network) Queue(to wire.StoreID, messages ...*wire.RangeMessage) { n.Send
 
 func (n network) Send(to wire.StoreID, messages ...*wire.RangeMessage) {
 	for _, m := range messages {
-		if m, lag := m.CloneVT(), n.cluster.node(to).lag.Load(); lag > 0 {
+		m, receiver := m.CloneVT(), n.cluster.node(to)
+		if receiver.throttle.each.Load() > 0 && m.Kind != wire.RangeMessage_PERMIT {
+			n.sendThrottled(receiver, m)
+		} else if lag := receiver.lag.Load(); lag > 0 {
 			time.AfterFunc(time.Duration(lag), func() { n.send(to, m) })
 		} else {
 			n.send(to, m)
