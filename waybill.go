@@ -128,7 +128,7 @@ func (db *DB) Close() error {
 // Up to 65,536 more may wait for nodes that are slow or away, so that those do not hold up the requests for the others.
 // Any further backlog stays where the requests come from, and calls under the context that fn is given wait their turn
 // until that ends. Other calls may fail at once with [ErrOverloaded]. So do those for ranges that have had no holder for 3 s,
-// once 4,096 of them wait and Go has no place left.
+// once 1,024 of them wait and Go has no place left.
 //
 // If ctx ends first, Go returns its error and never runs fn. fn must not wait for a later call of Go, its own included.
 func (db *DB) Go(ctx context.Context, fn func(ctx context.Context)) error {

@@ -18,7 +18,7 @@
 2. Timers allow for a slow store's pace, which follows from the vitals that it tells already. A new leader sends it the entries that it lacks in one step.
 3. A slow store finds another silent once it has stood still twice, and heard only others in between.
 4. The first claim counts as sent.
-5. Once `DB.Go` is full, calls for ranges that have had no holder for 3 s fail with `overloaded`, if they are 4,096 or more.
+5. Once `DB.Go` is full, calls for ranges that have had no holder for 3 s fail with `overloaded`, if they are 1,024 or more.
 
 `cannotCommit` also visited all replicas for each stalled range. One count now does for 0.1 s. `status` names the step that takes a lagging node's replicas away.
 

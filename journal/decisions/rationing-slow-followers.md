@@ -46,5 +46,5 @@ On simulated time rationing alone takes the slowest write from over 25 s to 0.3 
   Clients do not know which nodes are slow. They should, and ask those last. Needed ranges also send each entry by itself, where one append at a time would bound the queue.
 - **A kill takes 1.2 to 2.3 s, and not one.** Finding the holder silent and electing another take about eight of the slow node's turns to run.
 - **A follower that lags but is not found slow** is not rationed. Nor is one in a range of five voters that has an absent one, since a leader sets only one aside.
-- **Commits that are slow, and not lost,** can still fill `DB.Go`.
+- **Commits that are slow, and not lost,** can still fill `DB.Go`. So can calls for a lost range while they wait for credit on their first pass. That took up to 7 s when 4,096 had to have joined the search.
 - **[A holder that stays swamped](../bugs/3102-a-swamped-node-stays-swamped.md)** while it uses more CPU than its peers still counts as busy. So it is not proven that the fleet's collapse is fixed.

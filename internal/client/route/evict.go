@@ -14,7 +14,8 @@ import (
 // So once it has none left, they fail. A failover takes less than failoverTime, and fails none.
 
 // fewestEvicted is how many places they must hold. A program that always keeps DB.Go full gains nothing from fewer.
-const fewestEvicted = admission.MaxStarted / 4
+// It is low, since more such calls may still wait for credit at the range's other nodes.
+const fewestEvicted = admission.MaxStarted / 16
 
 var (
 	probeEvicted = probe.New("call_for_lost_range_gave_up_its_place")
