@@ -44,7 +44,7 @@ On simulated time rationing alone takes the slowest write from over 25 s to 0.3 
 
 - **The loss of a zone.** All 1,000 ranges of the slow node then need it, and some had no holder until the zone came back after 15 s. The slowest write took 18 s, against over 30 with the release. Only 27% of that node's CPU went to its loops, and about 40% to clients' hedged reads and calls that looked for a holder.
   Clients do not know which nodes are slow. They should, and ask those last. Needed ranges also send each entry by itself, where one append at a time would bound the queue.
-- **A kill mostly takes 1 to 2 s, and not one.** Finding the holder silent and electing another take about eight of the slow node's turns to run. Five later runs took 0.7, 2.0, 7.8, 1.5 and 0.9 s. The slow one was not traced.
+- **A kill mostly takes 1 to 2 s, and not one.** Finding the holder silent and electing another take about eight of the slow node's turns to run. Eight later runs took 0.7, 2.0, 7.8, 1.5, 0.9, 1.7, 1.5 and 1.7 s. The slow one was not traced. In two more, the rate was not carried even before the kill.
 - **A follower that lags but is not found slow** is not rationed. Nor is one in a range of five voters that has an absent one, since a leader sets only one aside.
 - **Commits that are slow, and not lost,** can still fill `DB.Go`. So can calls for a lost range while they wait for credit on their first pass. That took up to 7 s when 4,096 had to have joined the search.
 - **[A holder that stays swamped](../bugs/3102-a-swamped-node-stays-swamped.md)** while it uses more CPU than its peers still counts as busy. So it is not proven that the fleet's collapse is fixed.
