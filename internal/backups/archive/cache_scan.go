@@ -26,6 +26,14 @@ const smallWindowsAtOnce, largeWindowsAtOnce = 8, 4
 // rowBytes is what a window's row takes beyond its key and value.
 const rowBytes = 128
 
+// windowBytes bounds the memory of a window's rows, which for small ones is several times their weight.
+const windowBytes = LargeWindow
+
+// heldWeight bounds the blocks that a small window holds beside one of each link. Only a much-written key comes near it.
+const heldWeight = 16 * SmallWindow
+
+func memoryOf(row *rows.Entry) int { return rowBytes + len(row.Key) + len(row.Value) }
+
 // Window is the live rows at one end of a span, in the order in which a scan meets them.
 type Window struct {
 	Rows []rows.Entry
@@ -90,7 +98,7 @@ func (c *Cache) Window(ctx context.Context, plan *chainpb.Plan, keys span.Span, 
 			return err
 		})
 		for i := range w.Rows {
-			size += rowBytes + len(w.Rows[i].Key) + len(w.Rows[i].Value)
+			size += memoryOf(&w.Rows[i])
 		}
 		return w, size + len(keys.Start) + len(keys.End), err
 	})
@@ -108,22 +116,41 @@ func (c *Cache) readWindow(ctx context.Context, plan *chainpb.Plan, h heading, w
 		return w, err
 	}
 	src := c.Source()
-	if weight <= SmallWindow {
+	if weight <= SmallWindow && weightAfterFirstBlocks(part) <= heldWeight {
 		if src, err = c.hold(ctx, part); err != nil {
 			return w, err
 		}
 	}
+	all, size := plan.Spans[0].Span(), 0
 	for e, err := range State(ctx, src, part) {
 		if err != nil {
 			return w, err
 		}
 		e.Author = nil
-		w.Rows = append(w.Rows, e.Clone())
+		w.Rows, size = append(w.Rows, e.Clone()), size+memoryOf(&e)
+		if size > windowBytes && !h.reverse {
+			rest = span.Span{Start: span.Next(w.Rows[len(w.Rows)-1].Key), End: all.End}
+			break
+		}
+		// A backward scan wants the rows that come last, so the first ones give way.
+		for size > windowBytes {
+			rest = span.Span{Start: all.Start, End: span.Next(w.Rows[0].Key)}
+			size -= memoryOf(&w.Rows[0])
+			w.Rows[0] = rows.Entry{}
+			w.Rows = w.Rows[1:]
+		}
 	}
 	if w.Rest = rest; h.reverse {
 		slices.Reverse(w.Rows)
 	}
 	return w, nil
+}
+
+func weightAfterFirstBlocks(plan *chainpb.Plan) (sum uint64) {
+	for _, layer := range plan.Layers {
+		sum += chainpb.Weight(layer.Root[min(1, len(layer.Root)):])
+	}
+	return sum
 }
 
 func (c *Cache) hold(ctx context.Context, plan *chainpb.Plan) (heldBlocks, error) {
