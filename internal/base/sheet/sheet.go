@@ -177,6 +177,11 @@ func (s *Sheet) Shared(i int) int { return int(s.versions[i].shared) }
 // LastKey returns that of the last version.
 func (s *Sheet) LastKey() []byte { return s.Key(s.Len() - 1) }
 
+// TableBytes returns about what the sheet takes in a table, which does not compress keys, and has one of each block in its index.
+func (s *Sheet) TableBytes() int {
+	return len(s.Stored) - len(s.heads.Stored) + s.heads.Bytes + len(s.LastKey())
+}
+
 // LiveBytes returns how much of Live version i takes, or false if it is not live.
 func (s *Sheet) LiveBytes(i int) (int, bool) {
 	v := &s.versions[i]

@@ -28,3 +28,6 @@ func (p *Protocol) Decide(ctx context.Context, id uint64, outcome wire.ImportEnt
 func (p *Protocol) Open(ctx context.Context, id uint64, s span.Span, rule wire.ImportStep_OnExisting) (hlc.Timestamp, error) {
 	return p.statuses.open(ctx, id, s, rule)
 }
+
+// Unsent returns how many rows the writer's block has, and how large a block is meant to be.
+func (s *SheetWriter) Unsent() (rows, blockBytes int) { return int(s.block.rows), s.blockBytes }

@@ -41,6 +41,8 @@ type sheets struct {
 	// rows and size are those of the live rows, unpacked.
 	rows uint64
 	size int
+	// table is about the size of the table that each replica builds in memory. Long keys make it many times that of stored.
+	table int
 }
 
 // NewSheetWriter returns a writer whose own sheets have about sheetBytes of rows. Its blocks are so many times a Writer's,
@@ -87,6 +89,7 @@ func (s *SheetWriter) Copy(from *sheet.Sheet) (copied bool, _ error) {
 	}
 	probeSheetCopied.Hit()
 	s.reserve(len(from.Stored))
+	s.block.table += from.TableBytes()
 	s.block.stored, s.follows = append(s.block.stored, from.Stored...), true
 	s.block.rows, s.block.size = s.block.rows+from.Sum.Rows, s.block.size+from.Live.Bytes+from.Len()*len(last)
 	return true, nil
@@ -100,7 +103,7 @@ func (s *SheetWriter) admit(first, last []byte) error {
 	if bytes.Compare(first, w.last) <= 0 {
 		return api.Errorf(api.Code_INTERNAL, "rows to ingest are out of order: %q after %q", first, w.last)
 	}
-	full := s.open.Size() == 0 && (len(s.block.stored) >= s.blockBytes || s.block.size >= mostGrowth*s.blockBytes)
+	full := s.open.Size() == 0 && (s.block.table >= s.blockBytes || s.block.size >= mostGrowth*s.blockBytes)
 	if full || bytes.Compare(first, w.rangeEnd) >= 0 {
 		if err := s.flush(); err != nil {
 			return err
@@ -122,7 +125,9 @@ func (s *SheetWriter) endSheet() {
 		return
 	}
 	s.reserve(s.open.Size())
+	before := len(s.block.stored)
 	s.block.stored, s.follows = s.open.AppendTo(s.block.stored, sheet.Plain, sheet.Snappy), false
+	s.block.table += len(s.block.stored) - before + len(s.w.last)
 	s.open.Reset()
 }
 
@@ -144,7 +149,7 @@ func (s *SheetWriter) flush() error {
 	}
 	s.block, block.span.End, w.added = sheets{}, span.Next(w.last), w.added+block.rows
 	discount := max(s.blockBytes/(LargeScale*w.p.limits.BlockBytes), 1)
-	weight := int64(min(len(block.stored)/discount, w.p.limits.InFlightBytes))
+	weight := int64(min(block.table/discount, w.p.limits.InFlightBytes))
 	if err := w.p.inFlight.Acquire(w.ctx, weight); err != nil {
 		return w.failure(err)
 	}

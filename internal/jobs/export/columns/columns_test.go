@@ -133,3 +133,19 @@ func TestBadFieldsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, message, fields)
 	}
 }
+
+// Bug 4044. A node holds a whole file in memory, and reckons with the size of its rows.
+func TestLongFieldsMakeAFileNoLargerThanItsRows(t *testing.T) {
+	for _, fields := range []string{"scan:string", "scan:json"} {
+		layout, err := New(fields, false)
+		require.NoError(t, err)
+		var data bytes.Buffer
+		file := layout.NewFile(&data)
+		for i := range 20 {
+			scan := strings.Repeat(string(rune('a'+i)), 900_000)
+			require.NoError(t, file.Add(&rows.Entry{Key: []byte{byte(i)}, Value: fmt.Appendf(nil, `{"scan":%q}`, scan)}))
+		}
+		require.NoError(t, file.Close())
+		require.Less(t, data.Len(), int(file.Size())/4, "%s: these rows compress to almost nothing, beside two bounds for each row group", fields)
+	}
+}

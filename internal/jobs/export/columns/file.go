@@ -48,6 +48,10 @@ func (l *Layout) NewFile(to io.Writer) *File {
 		if f.node.Type().Kind() == parquet.Double {
 			options = append(options, parquet.SkipPageBounds(f.name), parquet.SkipPageStatistics(f.name))
 		}
+		// A page's header has its bounds whole and uncompressed, and a long text is a page by itself. The column index has short ones.
+		if f.node.Type().Kind() == parquet.ByteArray {
+			options = append(options, parquet.SkipPageStatistics(f.name))
+		}
 	}
 	writer := parquet.NewGenericWriter[any](to, options...)
 	return &File{Layout: l, writer: writer, batch: make([][]parquet.Value, len(fixedNames)+len(l.fields))}
