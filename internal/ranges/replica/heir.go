@@ -14,8 +14,12 @@ import (
 
 var voteCameLate = probe.New("heir_gave_up_late_vote")
 
-// votePatience is several times what a busy store takes over a vote.
-const votePatience = 100 * time.Millisecond
+const (
+	// votePatience is several times what a busy store takes over a vote.
+	votePatience = 100 * time.Millisecond
+	// syncsOfPatience is the same in the heir's own syncs.
+	syncsOfPatience = 4
+)
 
 // takeOrder notes that a holder has ended its lease, and wants this replica to lead the next term.
 func (e *election) takeOrder(by lease.ID, now time.Duration) {
@@ -45,6 +49,10 @@ func (r *Replica) giveLateVoteUp(now time.Duration) {
 	e := &r.election
 	awaitsVote := e.orderedTerm == r.group.Status().Term && r.ousting.candidate == e.orderedBy && e.backoff == 0
 	if !awaitsVote || now < e.ordered+votePatience || int64(now) >= r.wantedUntil.Load() {
+		return
+	}
+	// A campaign takes two more syncs. If they are slow here, they likely are at the holder too, whose vote is then the quickest way.
+	if now < e.ordered+syncsOfPatience*r.env.Syncs.length(now) {
 		return
 	}
 	quick := func(store wire.StoreID) bool {

@@ -15,6 +15,8 @@ import (
 // once a follower has answered. Those look here when something else next brings them to the loop.
 type Syncs struct {
 	begun, finished atomic.Uint64
+	// took is how long the last one that finished did.
+	took atomic.Int64
 	// awaited is the first that Waited has found unfinished, at since.
 	mu      sync.Mutex
 	awaited uint64
@@ -39,7 +41,15 @@ func (s *Syncs) Waited(now time.Duration) time.Duration {
 func (s *Syncs) Begin() uint64 { return s.begun.Add(1) }
 
 // Finish says that a sync is over. They end in order.
-func (s *Syncs) Finish(number uint64) { s.finished.Store(number) }
+func (s *Syncs) Finish(number uint64, took time.Duration) {
+	s.took.Store(int64(took))
+	s.finished.Store(number)
+}
+
+// length returns how long a sync takes at present.
+func (s *Syncs) length(now time.Duration) time.Duration {
+	return max(time.Duration(s.took.Load()), s.Waited(now))
+}
 
 // next returns the number of the first sync that is sure to cover all that the log has been given.
 func (s *Syncs) next() uint64 { return s.begun.Load() + 1 }

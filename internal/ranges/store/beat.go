@@ -179,13 +179,13 @@ func (b *beat) sync(now time.Duration, urgent bool) {
 	}
 	number, acks := s.env.Syncs.Begin(), b.acks
 	b.synced, b.wantsSync, b.entries, b.acks, b.spareAcks = now, false, 0, b.spareAcks, nil
-	s.cfg.Log.Append(nil, func() { b.finish(number, acks, urgent) })
+	s.cfg.Log.Append(nil, func() { b.finish(number, now, acks, urgent) })
 }
 
 // finish runs on the log's goroutine after a sync. An urgent one takes others' writes along, but must not multiply their packets.
-func (b *beat) finish(number uint64, acks []replica.Envelope, urgent bool) {
+func (b *beat) finish(number uint64, began time.Duration, acks []replica.Envelope, urgent bool) {
 	s, due := b.store, make([]wire.StoreID, 0, fewStores)
-	s.env.Syncs.Finish(number)
+	s.env.Syncs.Finish(number, s.env.Mono()-began)
 	for _, ack := range acks {
 		if ack.Message.Urgent && !slices.Contains(due, ack.To) {
 			due = append(due, ack.To)

@@ -58,3 +58,18 @@ func TestHeirAwaitsALateVoteIfNobodyElseCouldElectIt(t *testing.T) {
 		require.Equal(c.T, term+1, c.Route("k").Term)
 	})
 }
+
+// Bug 4262.
+func TestHeirAwaitsAVoteThatIsNoSlowerThanItsOwnDisk(t *testing.T) {
+	onPermittedRange(t, 3, func(c *Cluster) {
+		c.OnSync(func() { time.Sleep(300 * time.Millisecond) })
+		c.Must(Put("k", "old"))
+		term := c.Route("k").Term
+		handedOff := c.Start(1, handOffTo(2))
+		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+			c.Start(2, Get("k", 0))
+		}
+		<-handedOff
+		require.Equal(c.T, term+1, c.Route("k").Term)
+	})
+}
