@@ -36,7 +36,7 @@ func (c *cluster) holdAtFirst() { c.GiveLeases(0, keys.User(key(0)), keys.Txn("k
 
 // alter cuts the first node's power, and changes its replicas of some keys.
 func (c *cluster) alter(s span.Span, change func(*server.Stopped, command.Machine)) {
-	c.SetDisk(0, c.CopyDisk(0))
+	c.cutPower(0)
 	store := must(server.OpenStopped(c.Disk(0), servertest.Dir))
 	for _, id := range must(replica.Stored(store.Engine)) {
 		if m := must(replica.Load(store.Engine.Local, id)); m.State.Range.Span().Overlaps(s) {

@@ -107,7 +107,7 @@ func TestShareThatIsInterruptedAtEachStepIsFinished(t *testing.T) {
 		c.put(key(i), "kept")
 	}
 	want := c.sum()
-	c.SetDisk(0, c.CopyDisk(0))
+	c.cutPower(0)
 	plan := c.planFor(2, 3)
 	c.apply(plan, 0)
 	for steps := range 2 * len(plan.Changes) {

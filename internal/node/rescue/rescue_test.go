@@ -30,13 +30,16 @@ type cluster struct {
 	db  *waybill.DB
 	// whole makes rescue choose the revert.
 	whole bool
+
+	supplies supplies
 }
 
 func start(t *testing.T, nodes int, options ...func(*server.Config)) *cluster {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*servertest.Patience)
 	t.Cleanup(cancel)
-	c := &cluster{Cluster: servertest.Start(t, nodes, options...), t: t, ctx: ctx}
+	c := &cluster{t: t, ctx: ctx, supplies: supplies{}}
+	c.Cluster = servertest.Start(t, nodes, append(slices.Clip(options), c.supplies.connect)...)
 	var err error
 	c.db, err = waybill.Open(ctx, c.Endpoints())
 	require.NoError(t, err)
@@ -82,7 +85,7 @@ func (c *cluster) rescue(lost ...uint32) *rescue.Plan {
 	var survivors []int
 	var surveys []*rescue.Survey
 	for i := range c.Endpoints() {
-		c.SetDisk(i, c.CopyDisk(i))
+		c.cutPower(i)
 	}
 	for i := range c.Endpoints() {
 		if !slices.Contains(lost, uint32(i+1)) {
