@@ -105,7 +105,7 @@ type Word struct {
 	// ASK: the primary is to make a link too. ALIVE names its job, and the next ASK repeats that until the link is made.
 	WantsLink bool   `protobuf:"varint,7,opt,name=wants_link,json=wantsLink,proto3" json:"wants_link,omitempty"`
 	Job       uint64 `protobuf:"fixed64,8,opt,name=job,proto3" json:"job,omitempty"`
-	// ALIVE and STOPPED: the end of the link. FENCE: the time as of which the standby takes over.
+	// ALIVE and STOPPED: the end of the link. FENCE: the time as of which the standby takes over. FOLLOW: when it rejoined, or zero.
 	End uint64 `protobuf:"fixed64,9,opt,name=end,proto3" json:"end,omitempty"`
 	// FENCE: it follows STOPPED, so the standby has all of the primary's writes.
 	Whole bool `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`

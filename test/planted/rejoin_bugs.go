@@ -33,8 +33,13 @@ var rejoinBugs = []bug{
 	},
 	{
 		"S14", "the only primary rejoins a backup that its standby has left",
-		[]edit{{"internal/jobs/restore/standby_shared.go", "if err := c.checkStillPrimary(ctx, store, newest); err != nil {", "if err := c.checkStillPrimary(ctx, store, newest); false {"}},
+		[]edit{{"internal/jobs/restore/standby_shared.go", "newest, 0); err != nil {", "newest, 0); false {"}},
 		"./test/sim", "TestOnlyPrimaryDoesNotRejoinItsStandbysOldBackup",
+	},
+	{
+		"S14", "an old primary rejoins the backup of a successor that was given up",
+		[]edit{{"internal/jobs/restore/standby_shared.go", "link.GetOwnFrom()); err != nil {", "link.GetOwnFrom()); false {"}},
+		"./test/sim", "TestOnlyPrimaryDoesNotRejoinTheBackupOfASuccessorThatWasGivenUp",
 	},
 	{
 		"S15", "a rejoin waits for a restore that waits for writes",

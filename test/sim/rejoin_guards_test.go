@@ -44,6 +44,37 @@ func TestOnlyPrimaryDoesNotRejoinItsStandbysOldBackup(t *testing.T) {
 	}
 }
 
+func TestOnlyPrimaryDoesNotRejoinTheBackupOfASuccessorThatWasGivenUp(t *testing.T) {
+	for name, why := range map[string]string{"released": "has released it", "released_in_an_outage": "has become a standby of this one"} {
+		t.Run(name, func(t *testing.T) {
+			onTwoSites(t, func(a, b stage) {
+				first := a.link(waybill.BackupOptions{})
+				b.follow()
+				b.awaitApplied(first.End)
+				b.promote(switching)
+				require.NoError(t, b.put("given up"))
+				b.linkAt(secondURL)
+				a.unfence()
+				a.blobs.SetFault(func(ctx context.Context, call blobtest.Call) error {
+					if name == "released_in_an_outage" && strings.HasSuffix(call.Name, "released") && writes(call) {
+						return blobtest.Unreachable()
+					}
+					return a.beforeBlob(ctx, call)
+				})
+				b.rejoin(standbyURL)
+				a.requireNoRejoin(secondURL, why)
+				require.NoError(t, await(func() error { return a.put("still the primary") }))
+
+				// The word of that rejoin is still the last, and says nothing of a later promotion.
+				b.awaitApplied(a.link(waybill.BackupOptions{}).End)
+				b.promote(waybill.PromoteOptions{Mode: waybill.Unfenced})
+				b.linkAt(thirdURL)
+				a.rejoin(thirdURL)
+			})
+		})
+	}
+}
+
 // X6, S15. The standby has the restore, so the old primary must forget the outcomes that it has ended.
 func TestRejoinGoesOnBesideARestoreThatTheFenceHoldsUp(t *testing.T) {
 	onTwoSites(t, func(a, b stage) {

@@ -73,6 +73,25 @@ func (s *standby) introduce(ctx context.Context, primary string, key []byte) {
 	}
 }
 
+// announceRejoin is introduce for a cluster that may have spoken at the URL before. The word's time tells the primary that the
+// cluster's own backups are of a history that it has given up.
+func (s *standby) announceRejoin(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(retry.Optional(ctx), time.Second)
+	defer cancel()
+	store, err := s.Blobs(ctx, s.req.Url)
+	if err != nil {
+		return
+	}
+	t := s.newTalk(store, &order{})
+	if t.listen(ctx) != nil {
+		return
+	}
+	// Any other word must stay the last.
+	if t.last.Kind == chainpb.Word_FOLLOW || t.last.Kind == chainpb.Word_CALLED_OFF || t.said(chainpb.Word_ALIVE) {
+		_ = t.say(ctx, &chainpb.Word{Kind: chainpb.Word_FOLLOW, Standby: t.attempt.Standby, End: s.DB.Router().Time()})
+	}
+}
+
 // seekEcho finds out, a step at each call, whether the primary hears what is said at a URL that its links do not name. That
 // may be another name of its storage, or a copy. It reports whether the answer has just come.
 func (s *standby) seekEcho(ctx context.Context, store blob.Store) bool {

@@ -127,7 +127,7 @@ func (s *standby) giveUp(ctx context.Context) error {
 			return err
 		}
 	}
-	s.introduce(ctx, at.Cluster, at.Key)
+	s.announceRejoin(ctx)
 	at.GivingUp, at.Problem = nil, nil
 	return s.checkpoint(ctx)
 }
