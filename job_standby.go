@@ -58,7 +58,8 @@ type PromoteOptions struct {
 func (db *DB) FencedAt() Timestamp { return Timestamp(db.router.FencedAt()) }
 
 // Unfence has a cluster that a switch or a fence has stopped take writes again, and reports whether it was stopped.
-// Call it only if each standby's state is "following", or it is kept from its clients until that is so.
+// Call it only if each standby's state is "following" and its URL is this cluster's backup. Any other may have taken over:
+// it, and any cluster that has taken over from it, must then be kept from their clients.
 func (db *DB) Unfence(ctx context.Context) (lifted bool, err error) {
 	err = db.control.CallAnyNode(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		resp, err := api.NewPrimaryClient(conn).Unfence(ctx, &api.UnfenceRequest{})

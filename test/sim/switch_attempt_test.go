@@ -101,6 +101,19 @@ func TestOrderUsesNoWordOfAnEarlierOne(t *testing.T) {
 	}
 }
 
+// A standby that has taken over and handed on says "following" too. Only the URL tells it from one that never took over.
+func TestAdviceToUnfenceIsOnlyForAStandbyThatFollowsThisCluster(t *testing.T) {
+	onTwoSites(t, func(primary, site stage) {
+		first := primary.link(waybill.BackupOptions{})
+		site.follow()
+		site.awaitApplied(first.End)
+		site.promote(switching)
+		primary.awaitReport("or names another cluster's backup, it has taken over, and this one must stay fenced")
+		primary.awaitReport("If it still has this cluster's backup, " + standbyURL + ", no cluster takes writes")
+		site.requireNoRejoin(standbyURL, "Only if no other cluster has taken over from this one since")
+	})
+}
+
 func TestStandbyThatReturnsResumesNoOrder(t *testing.T) {
 	for name, step := range lastWords {
 		t.Run(name, func(t *testing.T) {

@@ -33,7 +33,7 @@ var (
 	errLapsed = api.Errorf(api.Code_REFUSED, "the order is over, since the standby has stopped or has not heard from its caller: order the promotion again")
 	// These two have the code READ_ONLY, by which a cluster's status tells them from a failure to follow.
 	errStranded = api.Errorf(api.Code_READ_ONLY, "an order that was broken off has left a fence. Order the promotion again or, "+
-		"while 'waybill standby status' here says following, run 'waybill standby unfence' on the primary")
+		"while 'waybill standby status' here says that it is following this backup, run 'waybill standby unfence' on the primary")
 	errHeld = api.Errorf(api.Code_READ_ONLY, "its promotion was broken off just before the end, and it applies no more links. "+
 		"Order the promotion again, unless the primary has gone on. %s", followAgain)
 )

@@ -139,8 +139,9 @@ func standbyUnfenceCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "unfence",
 		Short: "Have a fenced primary take writes again",
-		Long: `Run this on a primary that a switch or a fence has stopped, if "standby status" on its standby says "following".
-If that says anything else or does not answer, first keep the standby from its clients, until it follows again. This cluster gets none of its writes.
+		Long: `Run this on a primary that a switch or a fence has stopped, if "standby status" on each of its standbys says "following" with this cluster's backup.
+If one says anything else, names another backup or does not answer, it may have taken over. Then first keep it, and any cluster that has taken over from it, from their clients.
+This cluster gets none of their writes.
 The command also calls off a drilled standby's unfinished rejoin. An old primary's rejoin is to be repeated instead.`,
 		Example: "  waybill standby unfence",
 		Args:    cobra.NoArgs,
