@@ -34,5 +34,7 @@ Bugs [4007](../bugs/4007-sink-starts-late.md), [4008](../bugs/4008-sink-takes-an
 | Claim a name first, or read first? | | Read first, or a part with the wrong name would end the right one. If the old copy fences the new one in between, the next try claims first |
 
 **A wrong guess:** that a cluster covers the time before it was founded. A sink that was deployed together with its cluster stopped with `not_covered`. It now starts at the oldest covered time
-if it has waited for less than `history` and the span was empty then. A certificate that may not read the settings goes by the default of 25 hours. With a shorter `history` and a longer wait than that,
-such a sink would miss rows that were both written and deleted meanwhile, in a span that had no others.
+if the refusal says that the cluster was founded then, or if it has waited for less than the shortest `history`.
+
+**Another:** that a wait shorter than `history`, and a span that is empty at the oldest time, show a new cluster. The setting may have been raised, a certificate may not read it, and a queue is often empty
+([4282](../bugs/4282-sink-guesses-at-founding.md)). Only the range knows that it has removed nothing.

@@ -76,22 +76,30 @@ func TestASinkMayBeRunBeforeItsClusterIsFounded(t *testing.T) {
 }
 
 func TestANewSinkThatHasWaitedBeyondTheHistoryStops(t *testing.T) {
-	w, k := start(t), startKafka(t)
-	_, err := w.db.SetSetting(t.Context(), "history", "10s")
-	require.NoError(t, err)
-	back := k.wires.away()
-	sink := w.sink(k.url()).says(`"versions":0`)
-	first := w.now()
-	w.put("a", "1")
-	_, err = w.db.Delete(t.Context(), []byte("a"))
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		_, err := w.db.AsOf(first).Get(t.Context(), []byte("a"))
-		return errors.Is(err, waybill.ErrNotCovered)
-	}, patience, time.Second)
-	back()
-	sink.fails(1, "goes by its first run")
-	w.sink(k.url()).fails(1, "goes by its first run")
+	// The history that is set by then says nothing of what has been removed.
+	for _, later := range []string{"10s", "25h"} {
+		w, k := start(t), startKafka(t)
+		_, err := w.db.SetSetting(t.Context(), "history", "10s")
+		require.NoError(t, err)
+		back := k.wires.away()
+		sink := w.sink(k.url()).says(`"versions":0`)
+		w.put("a", "1")
+		_, err = w.db.Delete(t.Context(), []byte("a"))
+		require.NoError(t, err)
+		emptied := w.now()
+		require.Eventually(t, func() bool {
+			w.put("b", "1") // A range is collected only while it is written.
+			_, err := w.db.Delete(t.Context(), []byte("b"))
+			require.NoError(t, err)
+			_, err = w.db.AsOf(emptied).Get(t.Context(), []byte("a"))
+			return errors.Is(err, waybill.ErrNotCovered)
+		}, patience, time.Second)
+		_, err = w.db.SetSetting(t.Context(), "history", later)
+		require.NoError(t, err)
+		back()
+		sink.fails(1, "goes by its first run")
+		w.sink(k.url()).fails(1, "goes by its first run")
+	}
 }
 
 func TestASinkSaysThatItsClusterIsFenced(t *testing.T) {

@@ -1,19 +1,22 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/waybill"
 	"github.com/tallowmere/waybill/api"
+	"github.com/tallowmere/waybill/api/wire"
 )
 
 // askWithin bounds a question to the cluster, so that an outage is reported.
 const askWithin = 30 * time.Second
+
+// leastHistory is the least value of the setting history.
+const leastHistory = 2 * time.Second
 
 // StartsByTheClock reports whether a new sink's start depends on when it is first run.
 func StartsByTheClock(o waybill.FeedOptions) bool {
@@ -86,46 +89,17 @@ func (r *Relay) cursorOfFirstRun(ctx context.Context) (waybill.Timestamp, waybil
 	if !errors.Is(err, waybill.ErrNotCovered) {
 		return then, cursor, err
 	}
-	covered := api.AsError(err).Windows
-	if len(covered) == 0 || covered[0].Start <= uint64(then) {
+	refusal := api.AsError(err)
+	if len(refusal.Windows) == 0 || refusal.Windows[0].Start <= uint64(then) {
 		return 0, "", err
 	}
-	return r.cursorOfFounding(ctx, waybill.Timestamp(covered[0].Start), err)
-}
-
-// These are the least and the default of the setting history.
-const leastHistory, usualHistory = 2 * time.Second, 25 * time.Hour
-
-// cursorOfFounding is for a sink that was first run before the oldest time that the cluster covers. It starts there if that is
-// where the span's history begins, as in a cluster that was founded since, and otherwise returns the refusal.
-func (r *Relay) cursorOfFounding(ctx context.Context, oldest waybill.Timestamp, refusal error) (waybill.Timestamp, waybill.Cursor, error) {
-	waited := time.Since(r.FirstRun)
-	snapshot, cursor, err := r.db.AsOf(oldest).Unproven().WithCursor(ctx, r.Span)
-	if err != nil || waited < leastHistory {
-		return oldest, cursor, err
+	// A later start misses nothing only if no history can have been removed since the first run.
+	if !strings.Contains(refusal.Message, wire.BeforeFounding) && time.Since(r.FirstRun) >= leastHistory {
+		return 0, "", err
 	}
-	history, err := r.history(ctx)
-	if err != nil || waited >= history {
-		return 0, "", cmp.Or(err, refusal)
-	}
-	for _, err := range snapshot.Scan(ctx, r.Span, waybill.Limit(1), waybill.KeysOnly()) {
-		return 0, "", cmp.Or(err, refusal)
-	}
-	return oldest, cursor, nil
-}
-
-// history returns the default if the sink's certificate may not read settings.
-func (r *Relay) history(ctx context.Context) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
-	defer cancel()
-	settings, err := r.db.Settings(ctx)
-	if err != nil && !errors.Is(err, waybill.ErrPermissionDenied) {
-		return 0, err
-	}
-	if i := slices.IndexFunc(settings, func(s waybill.Setting) bool { return s.Name == "history" }); i >= 0 {
-		return time.ParseDuration(settings[i].Value)
-	}
-	return usualHistory, nil
+	oldest := waybill.Timestamp(refusal.Windows[0].Start)
+	_, cursor, err = r.db.AsOf(oldest).Unproven().WithCursor(ctx, r.Span)
+	return oldest, cursor, err
 }
 
 func earlier(t waybill.Timestamp, by time.Duration) waybill.Timestamp {

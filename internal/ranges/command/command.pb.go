@@ -189,7 +189,9 @@ type State struct {
 	// In order of their ends.
 	Blanks []*wire.Blank `protobuf:"bytes,70,rep,name=blanks,proto3" json:"blanks,omitempty"`
 	// The indexes whose rows or entries lie among the range's keys.
-	Indexes       []*IndexState `protobuf:"bytes,75,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes []*IndexState `protobuf:"bytes,75,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// What oldest was when the cluster was founded. Zero if that was before protocol 8, or a recovery has made the range anew.
+	Founded       uint64 `protobuf:"fixed64,85,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *State) GetIndexes() []*IndexState {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *State) GetFounded() uint64 {
+	if x != nil {
+		return x.Founded
+	}
+	return 0
 }
 
 // IndexState is what a range knows of one index.
@@ -2155,7 +2164,7 @@ var File_internal_ranges_command_command_proto protoreflect.FileDescriptor
 
 const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xda\a\n" +
+	"%internal/ranges/command/command.proto\x12\x0fwaybill.command\x1a\x0fapi/error.proto\x1a\x14api/wire/index.proto\x1a\x14api/wire/range.proto\x1a\x16api/wire/request.proto\"\xf4\a\n" +
 	"\x05State\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.waybill.wire.DescriptorR\x05range\x12\x16\n" +
 	"\x06oldest\x18\x02 \x01(\x06R\x06oldest\x12\x18\n" +
@@ -2185,7 +2194,8 @@ const file_internal_ranges_command_command_proto_rawDesc = "" +
 	"read_empty\x188 \x03(\x06R\treadEmpty\x12\x18\n" +
 	"\astopped\x18< \x01(\x06R\astopped\x12+\n" +
 	"\x06blanks\x18F \x03(\v2\x13.waybill.wire.BlankR\x06blanks\x125\n" +
-	"\aindexes\x18K \x03(\v2\x1b.waybill.command.IndexStateR\aindexes\"\xb9\x01\n" +
+	"\aindexes\x18K \x03(\v2\x1b.waybill.command.IndexStateR\aindexes\x12\x18\n" +
+	"\afounded\x18U \x01(\x06R\afounded\"\xb9\x01\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\x05index\x18\x01 \x01(\v2\x13.waybill.wire.IndexR\x05index\x12\x16\n" +

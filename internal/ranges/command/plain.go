@@ -24,7 +24,7 @@ func (s *State) unplainBy(field protoreflect.Name) span.Set {
 	case "range", "horizon", "merge", "merged", "collected", "born", "imports_forgotten", "witnessed", "stopped":
 		return nil
 	// These concern only times that a request names, which every read holds against the history and the eras.
-	case "oldest", "deeper", "lost_until", "spared", "restored_until", "loss_found", "forfeits", "earlier_standbys", "shared", "read_empty", "blanks":
+	case "oldest", "founded", "deeper", "lost_until", "spared", "restored_until", "loss_found", "forfeits", "earlier_standbys", "shared", "read_empty", "blanks":
 		return nil
 	// It changes which time the present is, and refuses none that the holder has chosen.
 	case "standby":

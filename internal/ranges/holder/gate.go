@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tallowmere/waybill/api"
@@ -187,6 +188,9 @@ func (g *gate) reach(req *wire.Request, ts, now hlc.Timestamp) verdict {
 	}
 	if g.standby != nil && (ts < oldest || !g.standby.Serves(ts)) {
 		return refuse(notApplied(ts, oldest, g.standby.Complete))
+	}
+	if ts < oldest && oldest == g.state.Founded {
+		return refuse(fmt.Errorf("%w, and %s", notCovered(ts, oldest, now), wire.BeforeFounding))
 	}
 	if ts < oldest || ts > hlc.Add(g.highWater.Present(now), hlc.MaxOffset) {
 		return refuse(notCovered(ts, oldest, now))

@@ -18,11 +18,11 @@ import (
 var format = mvcc.Local{Name: []byte("replica-format"), Value: []byte{2}}
 
 // Bootstrap writes a new cluster's ranges, each with its only replica on this store. The cluster
-// covers no time before now.
+// covers no time before now. It begins at this program's newest version, so no earlier program reads these states.
 func Bootstrap(e *mvcc.Engine, id wire.StoreID, now hlc.Timestamp) error {
 	locals := []mvcc.Local{format}
 	for i, s := range []span.Span{keys.Vacant, keys.Systems, keys.Txns, keys.Users} {
-		state := &command.State{Oldest: now, Range: &wire.Descriptor{
+		state := &command.State{Oldest: now, Founded: now, Range: &wire.Descriptor{
 			Id: uint64(i + 1), Start: s.Start, End: s.End, Generation: 1, Pinned: true,
 			Replicas: []*wire.Replica{{Store: id, Serial: 1}}, NextSerial: 2,
 		}}
