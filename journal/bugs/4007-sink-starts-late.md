@@ -11,6 +11,8 @@ With the whole cluster down, the command exited after 30 s, though the manual sa
 and in a local file until Kafka is reached, so a restart keeps it too. Connecting is now one of the steps that the sink repeats. If the cluster no longer covers that moment, the sink stops and says so.
 See [the decision](../decisions/sinks.md#starts-owners-and-lost-positions).
 
+A start such as `--since -3s` was still refused if all nodes were down at the first run, as a bare time from before a stop. It now waits that stop out too, but no earlier one.
+
 **Tests.** Those in `test/sinks/start_test.go`.
 
 **Cost.** One more commit at a first start. The start errs early by one question to the cluster, so a version from just before the run may come too.

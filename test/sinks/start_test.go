@@ -60,6 +60,31 @@ func TestANewSinkWaitsForAClusterThatIsDownAndSendsAllSinceItsFirstRun(t *testin
 	}
 }
 
+func TestANewSinkWithARelativeStartWaitsForAClusterThatIsDown(t *testing.T) {
+	w, h := start(t), startWebhook(t)
+	w.put("a", "before")
+	since := w.lull()
+	time.Sleep(5 * time.Second)
+	w.put("a", "just before the stop")
+	for i := range 3 {
+		w.Crash(i)
+	}
+	sink := w.sink(h.url(), "--since", "-3s").says(`"problem"`)
+	for i := range 3 {
+		w.Launch(i)
+	}
+	for i := range 3 {
+		w.AwaitReady(i)
+	}
+	w.put("a", "after")
+	sink.follows()
+	requireDelivered(t, h, w.versions(since, false))
+
+	// A stop that was over before the sink's first run is the operator's to judge.
+	time.Sleep(5 * time.Second)
+	w.sink(h.url(), "--name", "later", "--since", "-"+time.Since(since.Time()).String()).fails(1, "--unproven")
+}
+
 func TestASinkMayBeRunBeforeItsClusterIsFounded(t *testing.T) {
 	w := &world{Cluster: servertest.New(t, 3), t: t}
 	w.prepareSinks()

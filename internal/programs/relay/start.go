@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,7 @@ func (r *Relay) start(ctx context.Context) (*Position, error) {
 			o.Since = earlier(o.Since, r.began.Sub(r.FirstRun))
 		}
 		o.Until, at.Resolved = o.Since, o.Since
-		at.Cursor, err = r.lastCursor(ctx, o)
+		at.Cursor, err = r.cursorOfSince(ctx, o)
 	default:
 		at.Resolved, at.Cursor, err = r.cursorOfFirstRun(ctx)
 	}
@@ -64,6 +65,25 @@ func (r *Relay) start(ctx context.Context) (*Position, error) {
 		at.Scan, at.Resolved = &Scan{AsOf: at.Resolved, From: r.Span.From}, 0
 	}
 	return at, r.store(ctx, &Batch{Position: *at})
+}
+
+// cursorOfSince waits out a stop of all nodes as cursorOfFirstRun does, if the start is counted back from the first run.
+// A stop that had ended by then is refused, as for any feed.
+func (r *Relay) cursorOfSince(ctx context.Context, o waybill.FeedOptions) (waybill.Cursor, error) {
+	cursor, refusal := r.lastCursor(ctx, o)
+	if !o.Relative || !errors.Is(refusal, waybill.ErrNotCovered) {
+		return cursor, refusal
+	}
+	then, err := r.timeOfFirstRun(ctx)
+	if err != nil {
+		return "", err
+	}
+	_, err = r.lastCursor(ctx, waybill.FeedOptions{Since: then, Until: then, Relative: true})
+	if !errors.Is(err, waybill.ErrNotCovered) {
+		return "", cmp.Or(err, refusal)
+	}
+	o.Unproven = true
+	return r.lastCursor(ctx, o)
 }
 
 // timeOfFirstRun counts back from the cluster's time, since this machine's clock may be set otherwise. It errs on the early side.
