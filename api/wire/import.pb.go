@@ -81,7 +81,7 @@ type SortBlobRequest struct {
 	Input  uint32            `protobuf:"varint,2,opt,name=input,proto3" json:"input,omitempty"`
 	Url    string            `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
 	Format *api.ImportFormat `protobuf:"bytes,4,opt,name=format,proto3" json:"format,omitempty"`
-	// The columns in the folders' names that hold text in some input of the import.
+	// The columns in the folders' names that hold text in some input of the import, and NAME=NULL for each that has that value.
 	TextFolders   []string `protobuf:"bytes,5,rep,name=text_folders,json=textFolders,proto3" json:"text_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

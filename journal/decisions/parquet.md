@@ -49,6 +49,7 @@ The library decodes a page whole. That gave wrong integers ([4005](../bugs/4005-
 
 A decoder holds offsets and no bytes. So where a row group's pages do not fit, its columns take turns: each loads its page, copies a window of values, and drops the page.
 A node of 1 GiB then reads DuckDB's default row group of 200 random columns (187 MiB) in 12 s, which the limit of 64 MiB had refused. Keeping the pages in a scratch file would read less, but the client has no such place, and a node's may be full.
+Windows were first of one size, and kept the next value whatever its length. Both were wrong: see [4291](../bugs/4291-row-group-fetched-often.md), [4290](../bugs/4290-sparse-parquet-refused.md) and [4298](../bugs/4298-prefixes-end-a-node.md).
 Which bytes are read now depends on a node's memory, so an input's checksum is over its rows.
 
 A wrong guess: that staying within the room is enough under `ulimit -d`, which also counts the heap's holes. Rounds of imports with pages of 60 MB took a node of 1 GiB to 1,001 MiB, and one run hung, most likely because its node had ended.

@@ -32,7 +32,10 @@ var (
 func init() { onRealTime = append(onRealTime, "TestRandomTablesOfRealWritersImportAsThoseReadThem") }
 
 func TestRandomTablesOfRealWritersImportAsThoseReadThem(t *testing.T) {
-	for writer, cases := range map[string]int{"pyarrow": 150, "duckdb": 100, "polars": 50, "pandas": 15, "fastparquet": 50, "partitions": 16, "spark": 6} {
+	for writer, cases := range map[string]int{
+		"pyarrow": 150, "duckdb": 100, "polars": 50, "pandas": 15, "fastparquet": 50, "partitions": 16, "spark": 6,
+		"edges": 24, "odd-partitions": 1, "sparse": 3,
+	} {
 		t.Run(writer, func(t *testing.T) {
 			t.Parallel()
 			dir, script, count := t.TempDir(), "writers/write.py", cases**rounds

@@ -150,6 +150,44 @@ def in_partitions(rng: random.Random, folder: Path) -> list[str]:
     return [json.dumps(row) for row in rows]
 
 
+def with_edge_values(rng: random.Random, folder: Path) -> list[str]:
+    """pandas' largest and smallest times, zones and NaT in INT96, padded strings, categorical durations, and an appended frame."""
+    pd.options.future.infer_string = False
+    count, path = rng.randrange(2, 50), str(folder / FILE)
+    noon = pd.Timestamp("2027-01-01 12:00").as_unit("ns")
+    frame = pd.DataFrame({"id": range(count)}, index=pd.RangeIndex(5001, 5001 + count, name="order"))
+    frame["until"] = pd.DatetimeIndex(rng.choices([pd.Timestamp.max, pd.Timestamp.min, noon], k=count))
+    frame["seen"] = pd.DatetimeIndex([noon, *rng.choices([noon, pd.NaT], k=count - 1)]).tz_localize("Asia/Tokyo")
+    int96 = rng.random() < 0.5
+    if rng.random() < 0.5:
+        frame.to_parquet(path, use_deprecated_int96_timestamps=int96)
+        return frame_rows(pd.read_parquet(path))
+    frame["code"] = rng.choices(["ab", "abcd"], k=count)
+    frame["wait"] = pd.Categorical(pd.to_timedelta(rng.choices([1, 26], k=count), unit="h").as_unit("us"))
+    options = {"times": "int96" if int96 else "int64", "has_nulls": False, "fixed_text": {"code": 4}, "object_encoding": "utf8"}
+    fastparquet.write(path, frame, **options)
+    if rng.random() < 0.5:
+        fastparquet.write(path, frame.assign(id=frame["id"] + count).reset_index(drop=True), append=True, **options)
+    return frame_rows(fastparquet.ParquetFile(path).to_pandas())
+
+
+def in_odd_partitions(rng: random.Random, folder: Path) -> list[str]:
+    """A stored column's name differs from a folder's only in case, and the text NULL is among numbers."""
+    table = pa.Table.from_pylist([{"id": i, "Zip": rng.randrange(100), "zip": ["5", "NULL"][i % 2]} for i in range(10)])
+    pq.write_to_dataset(table, folder, ["zip"])
+    return expected.rows(pq.read_table(folder))
+
+
+def with_sparse_texts(rng: random.Random, folder: Path) -> list[str]:
+    """Each row has one long text, in another column. Together those exceed the limit for a record."""
+    count, short = 24, rng.choice([None, ""])
+    texts = {f"doc{k}": ["x" * 800_000 if i == k else short for i in range(count)] for k in range(count)}
+    encoding = rng.choice(["PLAIN", "DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"])
+    table = pa.table({"id": range(count)} | texts)
+    pq.write_table(table, folder / FILE, use_dictionary=False, column_encoding=dict.fromkeys(texts, encoding))
+    return expected.rows(pq.read_table(folder / FILE))
+
+
 WRITERS: dict[str, Callable[[random.Random, Path], list[str]]] = {
     "pyarrow": by_pyarrow,
     "duckdb": by_duckdb,
@@ -157,6 +195,9 @@ WRITERS: dict[str, Callable[[random.Random, Path], list[str]]] = {
     "pandas": by_pandas,
     "fastparquet": by_fastparquet,
     "partitions": in_partitions,
+    "edges": with_edge_values,
+    "odd-partitions": in_odd_partitions,
+    "sparse": with_sparse_texts,
 }
 
 if __name__ == "__main__":

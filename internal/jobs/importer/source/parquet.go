@@ -107,7 +107,7 @@ func (f *parquetFile) open(size int64) (err error) {
 	root, err := readSchema(f.file.Schema)
 	if err == nil {
 		f.stored = root.leaves(nil)
-		heedNotes(root, f.file)
+		heedNotes(root, f.file, f.in.Name)
 		addFolders(root, f.in, f.file)
 		err = f.pickColumns(root.children)
 	}

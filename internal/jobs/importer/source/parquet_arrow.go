@@ -45,17 +45,20 @@ func heedArrow(top topColumns, note string) {
 	}
 	buffer := &flatBuffer{data: message, steps: min(len(message), maxArrowTables)}
 	for field := range buffer.table(0).table(messageHeader).tables(schemaFields) {
-		top.explain(field.text(fieldName), arrowLeaves(nil, field, 0))
+		top.explain(string(field.text(fieldName)), func(most int) []meaning { return arrowLeaves(nil, field, 0, most) })
 	}
 }
 
-func arrowLeaves(to []meaning, field flatTable, depth int) []meaning {
+func arrowLeaves(to []meaning, field flatTable, depth, most int) []meaning {
 	if depth > maxDepth {
 		panic(errArrowNote)
 	}
 	before := len(to)
 	for child := range field.tables(fieldChildren) {
-		to = arrowLeaves(to, child, depth+1)
+		to = arrowLeaves(to, child, depth+1, most)
+		if len(to) > most {
+			break
+		}
 	}
 	if len(to) > before {
 		return to
@@ -64,13 +67,18 @@ func arrowLeaves(to []meaning, field flatTable, depth int) []meaning {
 }
 
 func arrowMeaning(field flatTable) meaning {
-	notes := map[string]string{}
+	var extension, details []byte
 	for note := range field.tables(fieldNotes) {
-		notes[note.text(0)] = note.text(1)
+		switch string(note.text(0)) {
+		case "ARROW:extension:name":
+			extension = note.text(1)
+		case "ARROW:extension:metadata":
+			details = note.text(1)
+		}
 	}
-	switch notes["ARROW:extension:name"] {
+	switch string(extension) {
 	case "pandas.period":
-		return periodsOf(gjson.Get(notes["ARROW:extension:metadata"], "freq").Str)
+		return periodsOf(gjson.GetBytes(details, "freq").Str)
 	case "arrow.bool8":
 		return ifBare(format.Int32, literal(func(to []byte, v parquet.Value) []byte { return strconv.AppendBool(to, v.Int32() != 0) }))
 	}
@@ -83,7 +91,7 @@ func arrowMeaning(field flatTable) meaning {
 	case arrowElapsed:
 		return ifBare(format.Int64, durations(arrowUnits[kind.number(0, 2, 1)]))
 	case arrowTimestamp:
-		return ifBare(format.Int64, timestamps(arrowUnits[kind.number(0, 2, 0)], kind.text(1) != ""))
+		return arrowTimestamps(arrowUnits[kind.number(0, 2, 0)], len(kind.text(1)) > 0)
 	case arrowTime:
 		return ifBare(format.Int32, clocks(arrowUnits[kind.number(0, 2, 1)], false))
 	case arrowDate:
@@ -95,13 +103,23 @@ func arrowMeaning(field flatTable) meaning {
 	return nil
 }
 
+func arrowTimestamps(unit time.Duration, zoned bool) meaning {
+	return func(leaf *column) {
+		switch {
+		case leaf.isBare(format.Int64):
+			leaf.scalar = timestamps(unit, zoned)
+		case leaf.isBare(format.Int96):
+			leaf.scalar, leaf.zoned = int96Timestamps(momentOfInt96, zoned), zoned
+		}
+	}
+}
+
 func periodsOf(frequency string) meaning {
 	if known := periods(frequency); known != nil {
 		return ifBare(format.Int64, known)
 	}
-	return func(leaf *column) {
-		leaf.unknown = fmt.Sprintf("of pandas' periods with the frequency %.20q", frequency)
-	}
+	unknown := fmt.Sprintf("of pandas' periods with the frequency %.20q", frequency)
+	return func(leaf *column) { leaf.unknown = unknown }
 }
 
 // wideIntegers is for Polars' of 128 bits, which are stored as bytes with the lowest first.
@@ -189,14 +207,14 @@ func (t flatTable) vector(slot int) (at, length int) {
 	return start + 4, t.buffer.unsigned(start, 4)
 }
 
-// text returns no more than a column's name needs.
-func (t flatTable) text(slot int) string {
+// text returns no more than a column's name needs. It makes no copy, since any number of a damaged note's texts may overlap.
+func (t flatTable) text(slot int) []byte {
 	const longest = 4096
 	at, length := t.vector(slot)
 	if length == 0 {
-		return ""
+		return nil
 	}
-	return string(t.buffer.data[at : at+min(length, longest)])
+	return t.buffer.data[at : at+min(length, longest)]
 }
 
 func (t flatTable) tables(slot int) iter.Seq[flatTable] {

@@ -99,7 +99,7 @@ func TestValuesThatTheFooterExplainsAreAsTheirWriterReadsThem(t *testing.T) {
 		"Spark 3, legacy":  {oneColumn(2, oldDays, map[string]string{sparkVersionNote: "3.5.1", sparkCalendarNote: ""}), `"0001-01-01" "1582-10-04"`},
 		"Spark 3":          {oneColumn(2, oldDays, map[string]string{sparkVersionNote: "3.5.1"}), `"0000-12-30" "1582-10-14"`},
 		"an index":         {made{rows: 2, notes: index("v", 4995)}, `5001 4998`},
-		"another's index":  {made{rows: 2, notes: index("v", 4000)}, ` `},
+		"another's index":  {made{rows: 2, notes: index("v", 5000)}, ` `},
 		"a column's name":  {oneColumn(2, counts, index("v", 4995)), `90000000 -1`},
 	} {
 		require.Equal(t, c.want, strings.Join(imported(t, c.file), " "), name)
@@ -124,8 +124,9 @@ func TestFoldersThatNameAColumnAddIt(t *testing.T) {
 		"loads/depot=Hull/year=2027/a=b.parquet":             `{"id":0,"depot":"Hull","year":2027}`,
 		"s3://b/depot=a%252Fb/f.parquet?endpoint=http://h/x": `{"id":0,"depot":"a/b"}`,
 		"depot=100%/zip=12345/n=007/f.parquet":               `{"id":0,"depot":"100%","zip":"12345","n":"007"}`,
-		"depot=" + nullFolder + "/ID=5/f.parquet":            `{"id":0,"depot":null}`,
-		"a=1/a=2/b=3/../f.parquet":                           `{"id":0,"a":2}`,
+		"depot=" + nullFolder + "/id=5/f.parquet":            `{"id":0,"depot":null}`,
+		"ID=5/f.parquet":           `{"id":0,"ID":5}`,
+		"a=1/a=2/b=3/../f.parquet": `{"id":0,"a":2}`,
 	} {
 		in := Input{Name: name, TextFolders: TextFolders([]*api.ImportSpec_Input{{Name: name}, {Name: "zip=AB1/year=" + nullFolder + "/g.parquet"}})}
 		rows, err := readInput(NewRoom(maxFieldBytes, 0, 0), in, file, strings.NewReader(string(file)), keyedByID)
@@ -136,4 +137,75 @@ func TestFoldersThatNameAColumnAddIt(t *testing.T) {
 		&api.ImportFormat{KeyTemplate: "{depot}/{id}", DeleteIf: "op=CANCEL"})
 	require.NoError(t, err)
 	require.Equal(t, []row{{"Hull/0", gone, 1}}, rows)
+}
+
+func writtenBy(writer string, file made) made {
+	file.change = func(f *format.FileMetaData) { f.CreatedBy = writer }
+	return file
+}
+
+func importedAs(t *testing.T, name string, file made, others ...string) ([]row, error) {
+	inputs := []*api.ImportSpec_Input{{Name: name}}
+	for _, other := range others {
+		inputs = append(inputs, &api.ImportSpec_Input{Name: other})
+	}
+	data := file.bytes(t)
+	return readInput(NewRoom(maxFieldBytes, 0, 0), Input{Name: name, TextFolders: TextFolders(inputs)}, data, strings.NewReader(string(data)), keyedByID)
+}
+
+// Bug 4292.
+func TestAnIndexThatAFileHasOnlyAPartOfIsRefused(t *testing.T) {
+	notes := map[string]string{pandasNote: `{"index_columns":[{"kind":"range","name":"v","start":5001,"stop":5003,"step":1}]}`}
+	_, err := importedAs(t, "f.parquet", made{rows: 1, notes: notes})
+	require.ErrorContains(t, err, "reset_index()")
+	_, err = importedAs(t, "t/part.1.parquet", writtenBy("fastparquet-python", made{rows: 2, notes: notes}))
+	require.ErrorContains(t, err, "reset_index()")
+	appended := writtenBy("fastparquet-python", made{rows: 3, notes: notes})
+	require.Equal(t, []string{"5001", "5002", "5003"}, imported(t, appended))
+}
+
+// Bug 4293.
+func TestOnlyDuckDBsLargestTimesAreInfinite(t *testing.T) {
+	e := element("v", format.Int64)
+	e.LogicalType.Value = &format.TimestampType{Unit: format.TimeUnit{Value: &format.NanoSeconds{}}}
+	file := oneColumn(2, plainColumn[int64](e, math.MaxInt64, -math.MaxInt64), nil)
+	require.Equal(t, []string{`"2262-04-11T23:47:16.854775807"`, `"1677-09-21T00:12:43.145224193"`}, imported(t, file))
+	require.Equal(t, []string{`"infinity"`, `"-infinity"`}, imported(t, writtenBy("DuckDB version v1.5.1", file)))
+}
+
+// Bug 4295.
+func TestAFolderOfNULLIsTextUnlessDuckDBWroteIt(t *testing.T) {
+	for writer, want := range map[string]string{"DuckDB": `{"id":0,"z":5}`, "parquet-cpp-arrow": `{"id":0,"z":"5"}`} {
+		rows, err := importedAs(t, "z=5/f.parquet", writtenBy(writer, made{rows: 1}), "z=NULL/f.parquet")
+		require.NoError(t, err)
+		require.Equal(t, []row{{"0", want, 1}}, rows, writer)
+	}
+}
+
+// Bug 4295.
+func TestColumnsOfOneNameHaveTheirOwnMeanings(t *testing.T) {
+	counts := plainColumn[int64](element("v", format.Int64), 7)
+	notes := map[string]string{sparkSchemaNote: `{"fields":[{"name":"v","type":"interval day"},{"name":"v","type":"long"}]}`}
+	rows, err := importedAs(t, "f.parquet", made{rows: 1, columns: []madeColumn{counts, counts}, notes: notes})
+	require.NoError(t, err)
+	require.Equal(t, []row{{"0", `{"id":0,"v":0.000007,"v":7}`, 1}}, rows)
+}
+
+// Bug 4297.
+func TestFastparquetsValuesAreAsItReadsThem(t *testing.T) {
+	type int96 struct {
+		Nanoseconds int64
+		Day         int32
+	}
+	days, nanoseconds := floorDivide(math.MinInt64, 1e9*secondsPerDay)
+	padded := element("v", format.FixedLenByteArray, deprecated.UTF8)
+	padded.TypeLength = valid[int32](4)
+	notes := map[string]string{pandasNote: `{"columns":[{"name":"v","numpy_type":"int8"}]}`}
+	for want, c := range map[string]madeColumn{
+		`null`:  plainColumn(element("v", format.Int96), int96{nanoseconds, int32(days + julianDayOf1970)}),
+		`"ab"`:  {element: padded, data: []byte("ab\x00\x00")},
+		`93600`: plainColumn[int64](element("v", format.Int64, deprecated.TimeMicros), 93600e6),
+	} {
+		require.Equal(t, []string{want}, imported(t, writtenBy("fastparquet-python", oneColumn(1, c, notes))))
+	}
 }

@@ -48,13 +48,18 @@ func wholeNumber(text string) (int64, bool) {
 }
 
 // TextFolders names the columns in an import's folders that have a value which is no whole number. A path states no type, so
-// readers take a column for numbers only if all its values are such.
+// readers take a column for numbers only if all its values are such. Whether NULL is a text depends on a file's writer, so
+// that value is listed apart, as NAME=NULL.
 func TextFolders(inputs []*api.ImportSpec_Input) []string {
 	names := map[string]bool{}
 	for _, in := range inputs {
 		for _, f := range foldersOf(in.Name) {
-			if _, whole := wholeNumber(f.value); !whole && f.value != nullFolder && f.value != duckNullFolder {
-				names[strings.ToValidUTF8(f.name, "\uFFFD")] = true
+			name := strings.ToValidUTF8(f.name, "\uFFFD")
+			switch _, whole := wholeNumber(f.value); {
+			case f.value == duckNullFolder:
+				names[name+"="+duckNullFolder] = true
+			case !whole && f.value != nullFolder:
+				names[name] = true
 			}
 		}
 	}
@@ -72,15 +77,15 @@ func addFolders(root *column, in Input, file *pages.File) {
 	}
 	for _, f := range foldersOf(in.Name) {
 		name := unescaped(f.name)
-		if slices.ContainsFunc(root.children, func(c *column) bool { return sameName(c.name, name) }) {
+		if root.hasChild(name) {
 			continue
 		}
 		kind := notedKind(file, name)
-		if slices.Contains(in.TextFolders, f.name) {
+		if slices.Contains(in.TextFolders, f.name) || !byDuckDB(file) && slices.Contains(in.TextFolders, f.name+"="+duckNullFolder) {
 			kind = cmp.Or(kind, "unicode")
 		}
 		as, value := folderValue(unescaped(f.value), kind)
-		if f.value == nullFolder || f.value == duckNullFolder && strings.HasPrefix(file.Writer, "DuckDB") {
+		if f.value == nullFolder || f.value == duckNullFolder && byDuckDB(file) {
 			value = parquet.NullValue()
 		}
 		root.addComputed(name, as, func(int64) parquet.Value { return value })

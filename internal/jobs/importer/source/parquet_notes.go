@@ -1,50 +1,56 @@
 package source
 
 import (
-	"slices"
+	"math"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
-	"github.com/tidwall/gjson"
 
 	"github.com/tallowmere/waybill/internal/jobs/importer/source/pages"
 )
 
 // What Parquet has no type for, a writer stores as plain numbers, or not at all, and explains in a note in the footer.
 
-const pandasNote = "pandas"
-
 var wantedNotes = []string{pandasNote, arrowNote, sparkVersionNote, sparkSchemaNote, sparkCalendarNote, sparkInt96Note, sparkZoneNote}
 
 // heedNotes gives a file's columns the meanings that its writer would read.
-func heedNotes(root *column, file *pages.File) {
-	top := topColumns{}
-	for _, c := range root.children {
-		top[c.name] = c
+func heedNotes(root *column, file *pages.File, name string) {
+	if byDuckDB(file) {
+		heedDuckDB(root)
 	}
-	heedArrow(top, file.Notes[arrowNote])
-	heedSpark(root, top, file.Notes)
-	pandas := gjson.Parse(file.Notes[pandasNote])
+	heedArrow(unexplainedIn(root), file.Notes[arrowNote])
+	heedSpark(root, unexplainedIn(root), file.Notes)
 	if byFastparquet(file) {
-		heedFastparquet(top, pandas)
+		heedFastparquet(root, file.Notes[pandasNote])
 	}
-	addRangeIndex(root, top, pandas.Get("index_columns.0"), file.Rows)
+	addRangeIndex(root, file, name)
 }
 
-type topColumns map[string]*column
+// topColumns has, by their names, those that a note has not explained yet. Several may have one name.
+type topColumns map[string][]*column
+
+func unexplainedIn(root *column) topColumns {
+	top := topColumns{}
+	for _, c := range root.children {
+		top[c.name] = append(top[c.name], c)
+	}
+	return top
+}
 
 // meaning changes how a column that holds values is read, if it is stored as the note's writer would store it. Programs that
 // rewrite a file may copy a note that no longer fits.
 type meaning func(leaf *column)
 
-// explain takes a meaning, or nil, for each leaf of a note's field. Notes nest their types in other ways than the schema does,
-// but have the leaves in the same order.
-func (t topColumns) explain(name string, meanings []meaning) {
-	if t[name] == nil {
+// explain takes a meaning, or nil, for each leaf of a note's next field. Notes nest their types in other ways than the schema does,
+// but have the leaves in the same order. A damaged note may have any number, so read stops once it has more than most.
+func (t topColumns) explain(name string, read func(most int) []meaning) {
+	if len(t[name]) == 0 {
 		return
 	}
-	leaves := t[name].leaves(nil)
+	leaves := t[name][0].leaves(nil)
+	t[name] = t[name][1:]
+	meanings := read(len(leaves))
 	if len(leaves) != len(meanings) {
 		return
 	}
@@ -70,58 +76,32 @@ func ifBare(stored format.Type, as *scalar) meaning {
 	}
 }
 
-func byFastparquet(file *pages.File) bool { return strings.HasPrefix(file.Writer, "fastparquet") }
+func byDuckDB(file *pages.File) bool { return strings.HasPrefix(file.Writer, "DuckDB") }
 
-// heedFastparquet finds the durations that are stored as times of day, and pandas' mark for "not a time".
-func heedFastparquet(top topColumns, pandas gjson.Result) {
-	pandas.Get("columns").ForEach(func(_, noted gjson.Result) bool {
-		top.explain(noted.Get("name").String(), []meaning{func(leaf *column) {
-			switch t := logicalTypeOf(leaf.element).(type) {
-			case *format.TimestampType:
-				leaf.leastIsNull = true
-			case *format.TimeType:
-				switch noted.Get("numpy_type").Str {
-				case "timedelta64[us]", "timedelta64[ns]":
-					leaf.scalar, leaf.leastIsNull = durations(t.Unit.Value.Duration()), true
-				case "timedelta64[s]", "timedelta64[ms]": // Version 2025.12 calls those counts microseconds, and misreads them itself.
-					leaf.unknown, leaf.instead = "of durations that fastparquet has given two units", "timedelta64[us]"
-				}
-			}
-		}})
-		return true
-	})
-}
-
-// addRangeIndex adds the column of an index of evenly spaced numbers, of which pandas keeps only the bounds and the step.
-func addRangeIndex(root *column, top topColumns, index gjson.Result, rows int64) {
-	start, stop, step := index.Get("start").Int(), index.Get("stop").Int(), index.Get("step").Int()
-	named := index.Get("name").Type != gjson.Null
-	if index.Get("kind").Str != "range" || !named && start == 0 && step == 1 {
-		return
-	}
-	// A file that is a piece of the frame, or has several frames, has no such index for pandas either.
-	if rangeLength(start, stop, step) != uint64(rows) {
-		return
-	}
-	// Arrow gives a stored index this name if it has none of its own.
-	names := []string{"__index_level_0__"}
-	if named {
-		names = slices.Insert(names, 0, index.Get("name").String())
-	}
-	for _, name := range names {
-		if top[name] == nil {
-			root.addComputed(name, integers, func(row int64) parquet.Value { return parquet.Int64Value(start + row*step) })
-			return
+// heedDuckDB finds the infinite dates and timestamps. To other writers those numbers are times like any other.
+func heedDuckDB(root *column) {
+	for _, leaf := range root.leaves(nil) {
+		switch logicalTypeOf(leaf.element).(type) {
+		case *format.DateType:
+			leaf.scalar = orEndless(leaf.scalar, math.MaxInt32)
+		case *format.TimestampType:
+			leaf.scalar = orEndless(leaf.scalar, math.MaxInt64)
 		}
 	}
 }
 
-func rangeLength(start, stop, step int64) uint64 {
-	switch {
-	case step > 0 && start < stop:
-		return (uint64(stop-start)-1)/uint64(step) + 1
-	case step < 0 && start > stop:
-		return (uint64(start-stop)-1)/uint64(-step) + 1
+// orEndless gives DuckDB's words for the largest value and for its negative.
+func orEndless(finite *scalar, largest int64) *scalar {
+	either := func(other appender, quote string) appender {
+		return func(to []byte, v parquet.Value) ([]byte, error) {
+			switch signed(v) {
+			case largest:
+				return append(to, quote+"infinity"+quote...), nil
+			case -largest:
+				return append(to, quote+"-infinity"+quote...), nil
+			}
+			return other(to, v)
+		}
 	}
-	return 0
+	return &scalar{either(finite.text, ""), either(finite.json, `"`)}
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
@@ -51,6 +51,8 @@ type column struct {
 	computed func(row int64) parquet.Value
 	// leastIsNull says that the least 64-bit integer stands for null.
 	leastIsNull bool
+	// zoned says that a note gives an INT96 a zone.
+	zoned bool
 }
 
 func newColumn(name string, firstLeaf int) *column {
@@ -58,11 +60,16 @@ func newColumn(name string, firstLeaf int) *column {
 }
 
 // addComputed gives the root a last column whose values lie in no page.
-func (c *column) addComputed(name string, as *scalar, value func(row int64) parquet.Value) {
+func (c *column) addComputed(name string, as *scalar, value func(row int64) parquet.Value) *column {
 	added := newColumn(name, c.endLeaf)
 	c.endLeaf++
 	added.endLeaf, added.defined, added.scalar, added.kind, added.computed = c.endLeaf, 1, as, value(0).Kind(), value
 	c.children = append(c.children, added)
+	return added
+}
+
+func (c *column) hasChild(name string) bool {
+	return slices.ContainsFunc(c.children, func(child *column) bool { return child.name == name })
 }
 
 func (c *column) computedFrom(row int64) func(*pages.Entry) error {
@@ -78,7 +85,7 @@ func (c *column) computedFrom(row int64) func(*pages.Entry) error {
 }
 
 func (c *column) isNull(e *pages.Entry) bool {
-	return e.Definition < c.defined || c.leastIsNull && c.kind.Value(e.Bytes).Int64() == math.MinInt64
+	return e.Definition < c.defined || c.leastIsNull && isNotATime(c.kind.Value(e.Bytes))
 }
 
 func (c *column) storage() pages.Column {

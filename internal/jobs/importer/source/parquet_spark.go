@@ -27,7 +27,7 @@ func heedSpark(root *column, top topColumns, notes map[string]string) {
 		return
 	}
 	gjson.Get(schema, "fields").ForEach(func(_, field gjson.Result) bool {
-		top.explain(field.Get("name").Str, sparkLeaves(nil, field.Get("type"), 0))
+		top.explain(field.Get("name").Str, func(most int) []meaning { return sparkLeaves(nil, field.Get("type"), 0, most) })
 		return true
 	})
 	// Before these versions Spark had only the legacy calendar, and the oldest name no version. Spark compares them as text too.
@@ -44,22 +44,22 @@ func heedSpark(root *column, top topColumns, notes map[string]string) {
 		case *format.TimestampType:
 			if legacy && t.IsAdjustedToUTC {
 				unit := t.Unit.Value.Duration()
-				leaf.scalar = legacyTimestamps(func(v parquet.Value) time.Time { return momentOf(v.Int64(), unit) }, "Z", inUTC)
+				leaf.scalar = legacyTimestamps(func(v parquet.Value) time.Time { return momentOf(v.Int64(), unit) }, true, inUTC)
 			}
 		case nil:
 			if leaf.isBare(format.Int96) && legacyInt96 {
-				leaf.scalar = legacyTimestamps(momentInSpark, "", inUTC)
+				leaf.scalar = legacyTimestamps(momentInSpark, leaf.zoned, inUTC)
 			} else if leaf.isBare(format.Int96) {
-				leaf.scalar = quoted(func(to []byte, v parquet.Value) []byte { return momentInSpark(v).AppendFormat(to, timestampLayout) })
+				leaf.scalar = int96Timestamps(momentInSpark, leaf.zoned)
 			}
 		}
 	}
 }
 
 // sparkLeaves finds Spark's intervals, which are stored as numbers of microseconds or of months.
-func sparkLeaves(to []meaning, kind gjson.Result, depth int) []meaning {
+func sparkLeaves(to []meaning, kind gjson.Result, depth, most int) []meaning {
 	switch {
-	case depth > maxDepth:
+	case depth > maxDepth, len(to) > most:
 		return to
 	case strings.HasPrefix(kind.Str, "interval year"), strings.HasPrefix(kind.Str, "interval month"):
 		return append(to, ifBare(format.Int32, literal(func(to []byte, v parquet.Value) []byte {
@@ -72,11 +72,11 @@ func sparkLeaves(to []meaning, kind gjson.Result, depth int) []meaning {
 	}
 	for _, part := range []string{"elementType", "keyType", "valueType", "sqlType"} {
 		if inner := kind.Get(part); inner.Exists() {
-			to = sparkLeaves(to, inner, depth+1)
+			to = sparkLeaves(to, inner, depth+1, most)
 		}
 	}
 	kind.Get("fields").ForEach(func(_, field gjson.Result) bool {
-		to = sparkLeaves(to, field.Get("type"), depth+1)
+		to = sparkLeaves(to, field.Get("type"), depth+1, most)
 		return true
 	})
 	return to
@@ -105,7 +105,7 @@ var errLegacyTime = errors.New("has a time before 1900 in Spark's legacy calenda
 	"have Spark write the file again, with spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED")
 
 // legacyTimestamps follows Spark, which moves a time before 1900 by the calendar and by its zone's local mean time. UTC has none.
-func legacyTimestamps(moment func(parquet.Value) time.Time, zone string, inUTC bool) *scalar {
+func legacyTimestamps(moment func(parquet.Value) time.Time, zoned, inUTC bool) *scalar {
 	text := func(to []byte, v parquet.Value) ([]byte, error) {
 		t := moment(v)
 		if t.Year() < 1900 && !inUTC {
@@ -113,7 +113,7 @@ func legacyTimestamps(moment func(parquet.Value) time.Time, zone string, inUTC b
 		}
 		days, seconds := floorDivide(t.Unix(), secondsPerDay)
 		t = time.Unix(fromJulian(days)*secondsPerDay+seconds, int64(t.Nanosecond())).UTC()
-		return append(t.AppendFormat(to, timestampLayout), zone...), nil
+		return appendZone(t.AppendFormat(to, timestampLayout), zoned), nil
 	}
 	return &scalar{text, func(to []byte, v parquet.Value) ([]byte, error) {
 		to, err := text(append(to, '"'), v)

@@ -83,8 +83,7 @@ func TestEveryTypeOfDuckDBImportsExactly(t *testing.T) {
 }
 
 func TestEveryTypeOfArrowImportsExactly(t *testing.T) {
-	// The timestamps that Spark reads have no zone.
-	for name, zone := range map[string]string{"arrow.parquet": "Z", "arrow_v2.parquet": "Z", "arrow_spark.parquet": ""} {
+	for _, name := range []string{"arrow.parquet", "arrow_v2.parquet", "arrow_spark.parquet"} {
 		rows, err := readColumns(fixture(t, name), keyedByID)
 		require.NoError(t, err, name)
 		first, second := `,"tags":{"a":{"n":1},"b":null}}`, `,"tags":null}`
@@ -92,7 +91,7 @@ func TestEveryTypeOfArrowImportsExactly(t *testing.T) {
 			first, second = "}", "}"
 		}
 		require.Equal(t, []row{
-			{"1", `{"id":1,"nothing":null,"depot":"Oslo","half":-1.5,"price":-0.50,"vast":1` + strings.Repeat("0", 50) + `,"seen":"2027-01-05T09:30:00.005000000` + zone +
+			{"1", `{"id":1,"nothing":null,"depot":"Oslo","half":-1.5,"price":-0.50,"vast":1` + strings.Repeat("0", 50) + `,"seen":"2027-01-05T09:30:00.005000000Z` +
 				`","clock":"09:30:01.000000000","fixed":"/wA=","pair":[1,2]` + first, 1},
 			{"2", `{"id":2,"nothing":null,"depot":null,"half":null,"price":128.00,"vast":null,"seen":null,"clock":null,"fixed":null,"pair":[3,null]` + second, 2},
 		}, rows, name)

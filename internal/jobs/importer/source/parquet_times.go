@@ -3,7 +3,6 @@ package source
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -18,17 +17,6 @@ const (
 	// julianDayOf1970 is the day from which INT96 is counted on.
 	julianDayOf1970 = 2440588
 )
-
-// endless returns DuckDB's word for the largest or the smallest value of a date or a timestamp, or nothing for any other.
-func endless(n, largest int64) string {
-	switch n {
-	case largest:
-		return "infinity"
-	case -largest:
-		return "-infinity"
-	}
-	return ""
-}
 
 func startOfDay(days int64) time.Time { return time.Unix(days*secondsPerDay, 0).UTC() }
 
@@ -59,19 +47,19 @@ func appendZone(to []byte, utc bool) []byte {
 // dates is for values from which days gives the days since 1970.
 func dates(days func(parquet.Value) int64) *scalar {
 	return quoted(func(to []byte, v parquet.Value) []byte {
-		if word := endless(days(v), math.MaxInt32); word != "" {
-			return append(to, word...)
-		}
 		return startOfDay(days(v)).AppendFormat(to, time.DateOnly)
 	})
 }
 
 func timestamps(unit time.Duration, utc bool) *scalar {
 	return quoted(func(to []byte, v parquet.Value) []byte {
-		if word := endless(v.Int64(), math.MaxInt64); word != "" {
-			return append(to, word...)
-		}
 		return appendZone(momentOf(v.Int64(), unit).AppendFormat(to, timestampLayout), utc)
+	})
+}
+
+func int96Timestamps(moment func(parquet.Value) time.Time, utc bool) *scalar {
+	return quoted(func(to []byte, v parquet.Value) []byte {
+		return appendZone(moment(v).AppendFormat(to, timestampLayout), utc)
 	})
 }
 

@@ -103,7 +103,7 @@ func scalarOf(e *format.SchemaElement) *scalar {
 	case format.Int32, format.Int64:
 		return integers
 	case format.Int96:
-		return quoted(func(to []byte, v parquet.Value) []byte { return momentOfInt96(v).AppendFormat(to, timestampLayout) })
+		return int96Timestamps(momentOfInt96, false)
 	case format.Float:
 		return float(32, func(v parquet.Value) float64 { return float64(v.Float()) })
 	case format.Double:

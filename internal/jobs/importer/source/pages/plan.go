@@ -1,8 +1,11 @@
 package pages
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -11,8 +14,8 @@ const (
 	// readAheadBytes is shared by the columns of a row group. Each reads at least minReadBytes at once.
 	readAheadBytes, minReadBytes = 8 << 20, 1 << 10
 	// readerBytes is what a column's reader takes beside its buffers.
-	readerBytes = 2 << 10
-	// maxRereads bounds how many times over a row group's pages may exceed their room, and so how often each is read.
+	readerBytes = 2<<10 + 4*shortValueBytes
+	// maxRereads bounds how many times over a row group's pages may exceed their room. How often each is read grows with that.
 	maxRereads = 32
 )
 
@@ -61,7 +64,12 @@ type need struct {
 	stored int64
 	// decoder is what outlasts a page that is dropped.
 	decoder int64
+	// copied bounds a value that is built outside its page. It is no part of total.
+	copied int64
 }
+
+// kept is what a column takes that keeps its pages.
+func (n *need) kept() int64 { return n.total + n.copied }
 
 // add raises the need to that of a page.
 func (n *need) add(column *Column, c *chunk, p *page) {
@@ -80,6 +88,9 @@ func (n *need) add(column *Column, c *chunk, p *page) {
 	if p.encoding == format.ALP {
 		n.decoder = max(n.decoder, int64(p.values*column.size()))
 	}
+	if copiesValues(p.encoding) {
+		n.copied = max(n.copied, min(size, cmp.Or(int64(column.size()), size)))
+	}
 	n.total = n.dictionary + n.page + n.decoder
 }
 
@@ -97,8 +108,8 @@ type Plan struct {
 	needs   []need
 	// largest has the most that any column needs of each kind.
 	largest need
-	// A column that needs more than windowBytes has a window of that size. It is zero if none has.
-	windowBytes int64
+	// windows is nil unless columns take turns. A column that needs more than its size here has a window of that size.
+	windows []int64
 }
 
 // Plan goes by the footer if that shows the group to be small. Otherwise, or if measure is set, it reads the header of each page.
@@ -111,8 +122,8 @@ func (g *Group) Plan(columns []Column, limits Limits, measure bool) (*Plan, erro
 			return nil, errChunks
 		}
 		p.needs[i] = need{total: min(max(c.PlainBytes, 0), limits.Column), stored: min(max(c.StoredBytes, 0), limits.Column)}
-		if column.Type == format.ByteArray {
-			p.needs[i].total *= 2 // A dictionary's index is no larger than its page.
+		if column.Type == format.ByteArray || column.Type == format.FixedLenByteArray {
+			p.needs[i].total *= 2 // A dictionary's index, or the copy of a value, is no larger than its page.
 		}
 		stated += p.needs[i].total
 	}
@@ -144,13 +155,13 @@ func (p *Plan) measure() error {
 }
 
 func (p *Plan) fit() error {
-	var sum, decoders int64
+	var sum, decoders, copies int64
 	var largest need
 	for i, n := range p.needs {
-		sum, decoders = sum+n.total, decoders+n.decoder
+		sum, decoders, copies = sum+n.total, decoders+n.decoder, copies+n.copied
 		largest = need{
 			dictionary: max(largest.dictionary, n.dictionary), page: max(largest.page, n.page),
-			total: max(largest.total, n.total), stored: max(largest.stored, n.stored),
+			total: max(largest.total, n.total), stored: max(largest.stored, n.stored), copied: max(largest.copied, n.copied),
 		}
 		p.Bytes += readerBytes + int64(p.readBytes(i))
 	}
@@ -160,17 +171,51 @@ func (p *Plan) fit() error {
 		return overLimit("of one column's pages", largest.total, p.limits.Column)
 	case largest.total+largest.stored > p.limits.Loading:
 		return overLimit("to decompress one column's pages", largest.total+largest.stored, p.limits.Loading)
-	case sum <= p.limits.Kept+largest.total:
-		p.Bytes += sum + largest.stored
+	case sum+copies <= p.limits.Kept+largest.kept():
+		p.Bytes += sum + copies + largest.stored
 	case sum > maxRereads*p.limits.Kept:
 		return overLimit("of pages", sum, maxRereads*p.limits.Kept)
 	case decoders > p.limits.Kept/2:
 		return overLimit("of decoded pages", decoders, p.limits.Kept/2)
 	default:
-		p.windowBytes = max((p.limits.Kept-decoders)/int64(len(p.needs)), 1)
-		p.Bytes += p.limits.Kept + largest.dictionary + largest.page + largest.stored
+		p.share(p.limits.Kept - decoders)
+		p.Bytes += p.limits.Kept + largest.dictionary + largest.page + largest.stored + largest.copied
 	}
 	return nil
+}
+
+// share divides room among the columns. The narrow ones keep their pages, in up to half of it.
+//
+// Any other loads its pages once for each window of its entries. The sum of those loads is least if each window goes by the
+// square root of the pages' size times the entries' size.
+func (p *Plan) share(room int64) {
+	order := make([]int, len(p.needs))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(p.needs[a].kept(), p.needs[b].kept()) })
+	p.windows = make([]int64, len(p.needs))
+	spare := room
+	for len(order) > 0 {
+		kept := p.needs[order[0]].kept()
+		if kept > spare/int64(len(order)) || spare-kept < room/2 {
+			break
+		}
+		p.windows[order[0]], spare, order = kept, spare-kept, order[1:]
+	}
+	weight := func(i int) float64 {
+		const entryBytes = 3 // Two levels and a length.
+		c := &p.group.chunks[p.columns[i].Number]
+		entries := float64(max(c.PlainBytes, p.needs[i].total)) + entryBytes*float64(max(c.Values, 0))
+		return 1 + math.Sqrt(float64(p.needs[i].total)*entries)
+	}
+	var weights float64
+	for _, i := range order {
+		weights += weight(i)
+	}
+	for _, i := range order {
+		p.windows[i] = int64(float64(spare) * weight(i) / weights)
+	}
 }
 
 func overLimit(what string, needed, limit int64) Limit {
@@ -186,11 +231,11 @@ func (p *Plan) readBytes(column int) int {
 // Readers returns one for each of the plan's columns. One goroutine uses them all. Buffers whose sizes were measured are made
 // at once, since one that grows leaves a hole in the heap at each step.
 func (p *Plan) Readers() []*Reader {
-	common := &shared{spareValueBytes: p.limits.Values}
+	common := &shared{spareValueBytes: p.limits.Values, maxValueBytes: p.limits.Values}
 	if p.Piece > 0 {
 		common.stored = make([]byte, p.largest.stored)
 	}
-	if p.windowBytes > 0 {
+	if p.windows != nil {
 		common.loaded.data = make([]byte, p.largest.page)
 	}
 	readers := make([]*Reader, len(p.columns))
@@ -201,8 +246,8 @@ func (p *Plan) Readers() []*Reader {
 			column: column, chunk: c, shared: common, allowed: p.needs[i],
 			stream: newStream(file.source, file.size, p.readBytes(i)), nextAt: c.start(), unread: c.Values, held: &loaded{},
 		}
-		if p.windowBytes > 0 && p.needs[i].total > p.windowBytes {
-			readers[i].held, readers[i].window = &common.loaded, make([]byte, 0, p.windowBytes)
+		if p.windows != nil && p.needs[i].kept() > p.windows[i] {
+			readers[i].held, readers[i].window = &common.loaded, &window{entries: make([]byte, 0, p.windows[i])}
 		} else {
 			readers[i].held.data = make([]byte, p.needs[i].page)
 		}

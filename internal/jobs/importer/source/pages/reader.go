@@ -1,8 +1,6 @@
 package pages
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,8 +14,10 @@ type shared struct {
 	stored []byte
 	// loaded is for the readers that have windows.
 	loaded loaded
-	// spareValueBytes is what the readers' present values may still grow by. A value may be a copy, which no page accounts for.
+	// spareValueBytes is what the first entries of the windows may still grow by. They are copies, which no page accounts for.
 	spareValueBytes int
+	// maxValueBytes bounds any one value, since the caller copies it.
+	maxValueBytes int
 }
 
 // loaded has a data page and a dictionary, decompressed.
@@ -52,24 +52,28 @@ type Reader struct {
 	left                     int
 	repetitions, definitions runs
 	// values is nil until the page's first that is not null. A page that has none may lack even their header.
+	// It is also nil after a turn that dropped it.
 	values   decoder
 	valuesAt cursor
 
-	// window, if the reader has one, has entries from windowAt on. Each is two levels, a length and the bytes.
-	window   []byte
-	windowAt int
-	// overflow follows those entries, and did not fit.
-	overflow *Entry
-	// valueBytes is the size of the value that was decoded last.
-	valueBytes int
+	// taken counts the page's values that were decoded, and longest is the size of the longest that the present decoder gave.
+	taken, longest int
+
+	// window is nil unless the reader takes turns with others.
+	window *window
 }
 
 // Next reads an entry, which is valid until the next call. After the last it returns io.EOF.
-func (r *Reader) Next(e *Entry) error {
+func (r *Reader) Next(e *Entry) (err error) {
 	if r.window != nil {
-		return r.fromWindow(e)
+		err = r.fromWindow(e)
+	} else {
+		err = r.decode(e)
 	}
-	return r.decode(e)
+	if err == nil && len(e.Bytes) > r.shared.maxValueBytes {
+		return ErrLongValues
+	}
+	return err
 }
 
 func (r *Reader) decode(e *Entry) (err error) {
@@ -78,10 +82,8 @@ func (r *Reader) decode(e *Entry) (err error) {
 			return err
 		}
 	}
-	if r.held.dataOf != r.page {
-		if err := r.loadData(); err != nil {
-			return err
-		}
+	if err := r.holdData(); err != nil {
+		return err
 	}
 	r.left--
 	e.Repetition, e.Definition, e.Bytes = r.repetitions.next(r.held.data), r.definitions.next(r.held.data), nil
@@ -95,32 +97,51 @@ func (r *Reader) decode(e *Entry) (err error) {
 	return err
 }
 
-func (r *Reader) decodeValue() (value []byte, err error) {
-	if r.values == nil {
-		if r.values, err = newDecoder(r.column, r.page.encoding, r.held.data, r.valuesAt, r.countValues); err != nil {
-			return nil, err
-		}
+// holdData loads the present page, unless it is still there.
+func (r *Reader) holdData() error {
+	if r.held.dataOf == r.page {
+		return nil
 	}
+	return r.loadData()
+}
+
+func (r *Reader) decodeValue() ([]byte, error) {
 	indexed := r.page.encoding == oldDictionary || r.page.encoding == format.RLEDictionary
 	if indexed && (r.words == nil || r.held.wordsOf != r.words) {
 		if err := r.loadWords(); err != nil {
 			return nil, err
 		}
 	}
+	if r.values == nil {
+		if err := r.startDecoder(); err != nil {
+			return nil, err
+		}
+	}
 	value, ok := r.values(r.held.data, &r.held.words)
 	if !ok {
-		return nil, errors.New("a page's values are cut short or out of range")
+		return nil, errValues
 	}
-	r.shared.spareValueBytes += r.valueBytes - len(value)
-	r.valueBytes = len(value)
-	if r.shared.spareValueBytes < 0 {
-		return nil, ErrLongValues
-	}
+	r.taken, r.longest = r.taken+1, max(r.longest, len(value))
 	return value, nil
 }
 
-// ErrLongValues says that the present values of a row group's columns exceed [Limits.Values].
-var ErrLongValues = errors.New("the values are too long")
+var errValues = errors.New("a page's values are cut short or out of range")
+
+// startDecoder passes over the values that an earlier decoder of the page gave.
+func (r *Reader) startDecoder() (err error) {
+	if r.values, err = newDecoder(r.column, r.page.encoding, r.held.data, r.valuesAt, r.countValues); err != nil {
+		return err
+	}
+	r.longest = 0
+	for range r.taken {
+		value, ok := r.values(r.held.data, &r.held.words)
+		if !ok {
+			return errValues
+		}
+		r.longest = max(r.longest, len(value))
+	}
+	return nil
+}
 
 // countValues returns how many of the page's are not null.
 func (r *Reader) countValues() (count int) {
@@ -154,7 +175,7 @@ func (r *Reader) nextPage() error {
 	if p.values == 0 {
 		return nil
 	}
-	r.page, r.left, r.values = p, p.values, nil
+	r.page, r.left, r.values, r.taken = p, p.values, nil, 0
 	if err := r.loadData(); err != nil {
 		return err
 	}
@@ -181,40 +202,4 @@ func (r *Reader) loadWords() (err error) {
 		return err
 	}
 	return words.index(int(r.words.Dictionary.Values))
-}
-
-func (r *Reader) fromWindow(e *Entry) error {
-	if r.windowAt == len(r.window) && r.overflow == nil {
-		if err := r.fillWindow(); err != nil {
-			return err
-		}
-	}
-	if r.windowAt == len(r.window) {
-		*e, r.overflow = *r.overflow, nil
-		return nil
-	}
-	rest := r.window[r.windowAt:]
-	length, size := binary.Uvarint(rest[2:])
-	r.windowAt += 2 + size + int(length)
-	e.Repetition, e.Definition, e.Bytes = int(rest[0]), int(rest[1]), rest[2+size:][:length]
-	return nil
-}
-
-// fillWindow leaves at least one entry, or fails.
-func (r *Reader) fillWindow() error {
-	r.window, r.windowAt = r.window[:0], 0
-	var e Entry
-	for {
-		if err := r.decode(&e); errors.Is(err, io.EOF) && len(r.window) > 0 {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if 2+binary.MaxVarintLen32+len(e.Bytes) > cap(r.window)-len(r.window) {
-			r.overflow = &Entry{e.Repetition, e.Definition, bytes.Clone(e.Bytes)}
-			return nil
-		}
-		r.window = append(r.window, byte(e.Repetition), byte(e.Definition))
-		r.window = append(binary.AppendUvarint(r.window, uint64(len(e.Bytes))), e.Bytes...)
-	}
 }

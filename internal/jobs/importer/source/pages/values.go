@@ -16,6 +16,11 @@ const oldDictionary format.Encoding = 2
 // It keeps no part of the page or the dictionary.
 type decoder func(page []byte, words *dictionary) (value []byte, ok bool)
 
+// copiesValues reports whether an encoding's decoder builds its values in a buffer, which grows to the longest of them.
+func copiesValues(encoding format.Encoding) bool {
+	return encoding == format.DeltaByteArray || encoding == format.ByteStreamSplit
+}
+
 // newDecoder is for the count values that lie at a cursor.
 func newDecoder(column *Column, encoding format.Encoding, page []byte, c cursor, count func() int) (decoder, error) {
 	size, kind := column.size(), column.Type
