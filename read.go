@@ -103,6 +103,9 @@ func (s Snapshot) pinned(ctx context.Context) context.Context {
 	if s.pin == nil {
 		return ctx
 	}
+	if s.ofPresent {
+		ctx = kv.WithPresentTime(ctx)
+	}
 	return route.WithPin(ctx, s.pin)
 }
 

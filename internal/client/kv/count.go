@@ -15,7 +15,7 @@ const countsPerStore = 2
 // The holders count them.
 func (db *DB) Count(ctx context.Context, s span.Span, at, upTo hlc.Timestamp) (uint64, error) {
 	var total atomic.Uint64
-	present := at == 0
+	present := at == 0 || hasPresentTime(ctx)
 	width := max(countsPerStore*len(db.router.Stores()), fingerprintWidth)
 	count := func(ctx context.Context, piece span.Span, at hlc.Timestamp, long bool) error {
 		for page, err := range db.Pages(ctx, piece, ScanOptions{At: at, OfPresent: present, Long: long, countUpTo: upTo}) {

@@ -17,7 +17,7 @@ const fingerprintWidth = 16
 // ordinary scans return, so it stands for what a reader would see.
 func (db *DB) Fingerprint(ctx context.Context, s span.Span, at hlc.Timestamp) (total fingerprint.Sum, err error) {
 	var mu sync.Mutex
-	present := at == 0
+	present := at == 0 || hasPresentTime(ctx)
 	add := func(ctx context.Context, piece span.Span, at hlc.Timestamp, long bool) error {
 		var sum fingerprint.Sum
 		for row, err := range db.Scan(ctx, piece, ScanOptions{At: at, OfPresent: present, Long: long}) {

@@ -56,7 +56,7 @@ type presentTimeKey struct{}
 // OfPresentHeader takes [WithPresentTime] to a node. It is no field, so that an older node serves such a read as it did before.
 const OfPresentHeader = "waybill-of-present"
 
-// WithPresentTime marks gets and lookups whose time is only the present at which their caller began to read, as in a transaction.
+// WithPresentTime marks reads whose time is only the present at which their caller began to read, as in a transaction.
 // They must not pass over the rows of a restore that was under way then (I10).
 func WithPresentTime(ctx context.Context) context.Context {
 	return context.WithValue(ctx, presentTimeKey{}, true)
@@ -83,6 +83,10 @@ func (db *DB) readFor(ctx context.Context, key []byte, at hlc.Timestamp, room ui
 func (db *DB) Find(ctx context.Context, key []byte, at hlc.Timestamp) (wire.Found, error) {
 	if err := checkKey(key); err != nil {
 		return wire.Found{}, err
+	}
+	if at != 0 && hasPresentTime(ctx) {
+		row, _, err := db.ReadFor(ctx, key, at, 0)
+		return wire.Found{Value: row.GetValue(), Timestamp: row.GetTimestamp(), Deleted: row.GetDeleted()}, err
 	}
 	return db.router.Get(ctx, key, at)
 }
@@ -142,7 +146,11 @@ func (db *DB) GetMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp) ([
 
 // getMany takes the anyTime of wire.Request.
 func (db *DB) getMany(ctx context.Context, wanted [][]byte, at hlc.Timestamp, anyTime bool) ([]*wire.Row, error) {
-	rows, responses, err := db.readRows(ctx, getRequests(wanted, at, false, anyTime))
+	reads := getRequests(wanted, at, false, anyTime)
+	for _, req := range reads {
+		req.InTxn = at != 0 && hasPresentTime(ctx)
+	}
+	rows, responses, err := db.readRows(ctx, reads)
 	if err != nil || at != 0 {
 		return rows, err
 	}

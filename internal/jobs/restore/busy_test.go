@@ -168,6 +168,15 @@ func TestScanWithACursorFromDuringARestoreDoesNotPassOverItsRows(t *testing.T) {
 	reading.open()
 	require.NoError(t, failureOf(c.db.WaitRestore(t.Context(), job, nil)))
 	require.ErrorIs(t, endOf(snapshot.Scan(t.Context(), waybill.Span{})), waybill.ErrSpanBusy)
+
+	// Bug 4263.
+	restored := []byte("m/a")
+	require.NoError(t, failureOf(c.db.Get(t.Context(), restored)))
+	assert.ErrorIs(t, failureOf(snapshot.Get(t.Context(), restored)), waybill.ErrSpanBusy)
+	assert.ErrorIs(t, failureOf(snapshot.GetMany(t.Context(), [][]byte{restored})), waybill.ErrSpanBusy)
+	assert.ErrorIs(t, failureOf(snapshot.Count(t.Context(), waybill.Span{})), waybill.ErrSpanBusy)
+	assert.ErrorIs(t, failureOf(snapshot.Fingerprint(t.Context(), waybill.Span{})), waybill.ErrSpanBusy)
+	assert.NoError(t, failureOf(snapshot.Get(t.Context(), []byte("a"))))
 }
 
 // I10.
