@@ -15,9 +15,9 @@ after(async () => {
   rmSync(dir, { recursive: true });
 });
 
-function clientWithRole(role: string): Client {
+function clientWithRole(role: string, endpoints = cluster.endpoints): Client {
   cluster.run("cert", "create", "--role", role, "--out", join(dir, role));
-  return new Client(cluster.endpoints, { certsDir: join(dir, role) });
+  return new Client(endpoints, { certsDir: join(dir, role) });
 }
 
 test("a client reads and writes as far as its role allows", async () => {
@@ -36,7 +36,8 @@ test("a client reads and writes as far as its role allows", async () => {
 });
 
 test("calls share a connection", async () => {
-  const db = clientWithRole("read");
+  // With several nodes, a get that a busy machine makes late is hedged, and that takes connections of its own.
+  const db = clientWithRole("read", cluster.endpoints.slice(0, 1));
   await db.get("absent");
   const sockets = new Set<unknown>();
   subscribe("http.client.response.finish", (message) => sockets.add((message as { request: { socket: unknown } }).request.socket));
