@@ -1,11 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"math"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,7 +28,8 @@ func newDescriptors(log *slog.Logger) *descriptors {
 
 // newBook keeps callers from using up the descriptors or the memory.
 func newBook(cfg *Config) *account.Book {
-	return account.NewBook(account.Limits{Bytes: cfg.Limits.Admission.Bytes, Places: placesWithin(debug.SetMemoryLimit(-1))}, cfg.Logger)
+	heap := cmp.Or(cfg.Limits.HeapBytes, math.MaxInt64)
+	return account.NewBook(account.Limits{Bytes: cfg.Limits.Admission.Bytes, Places: placesWithin(heap)}, cfg.Logger)
 }
 
 func (s scrape) connections(book *account.Book) {

@@ -101,8 +101,8 @@ func buffersWithin(heapBytes int64) (writeBuffer, logCache int64) {
 // heapLimit leaves a fifth for sockets, stacks of threads and the program itself.
 func heapLimit(memoryCap, offHeap int64) int64 { return max(memoryCap/5*4-offHeap, memoryCap/4) }
 
-// yieldToHoles lowers the heap's limit as holes take the mapped memory past it, until ctx ends. It is for a low `ulimit -d`, which
-// counts the holes. With less garbage they join, so large allocations fit them and map no more.
+// yieldToHoles keeps the collector's limit well under the heap's, until ctx ends. It is for a low `ulimit -d`, which counts the heap's holes.
+// It does not wait for holes to show: Go moves no object and unmaps nothing, so by then they are there for good.
 func yieldToHoles(ctx context.Context, limit int64) {
 	const period = 100 * time.Millisecond
 	samples := []metrics.Sample{
@@ -115,15 +115,17 @@ func yieldToHoles(ctx context.Context, limit int64) {
 		metrics.Read(samples)
 		mapped, live, heap := value(0), value(1), value(2)+value(3)+value(4)
 		// A change stops the world for a moment.
-		if wanted := limitWithHoles(limit, mapped, live, mapped-heap); wanted != current {
+		if wanted := limitWithHoles(limit, live, mapped-heap); wanted != current {
 			current = wanted
 			debug.SetMemoryLimit(current)
 		}
 	})
 }
 
-// limitWithHoles takes twice the excess off the limit, but at most a third. It leaves what is live some room, or the collector would never rest.
-// The limit also counts overhead, such as goroutines' stacks, which no collection frees.
-func limitWithHoles(limit, mapped, live, overhead int64) int64 {
-	return min(limit, max(limit-2*(mapped-limit), limit/3*2, live+limit/8, live+overhead+limit/16))
+// limitWithHoles is half of the limit, since a heap can map twice what it may hold: small objects that outlive their neighbours
+// lie all over one such area, and large ones, which fit none of the holes between them, fill another.
+// It leaves what is live some room, or the collector would never rest. The limit also counts overhead, such as goroutines' stacks,
+// which no collection frees.
+func limitWithHoles(limit, live, overhead int64) int64 {
+	return min(limit, max(limit/2, live+limit/8, live+overhead+limit/16))
 }

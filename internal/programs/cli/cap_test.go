@@ -34,13 +34,10 @@ func TestBuffersThatCatchingUpFillsFitASmallHeap(t *testing.T) {
 
 func TestHeapLimitYieldsToHoles(t *testing.T) {
 	const limit = 600
-	assert.EqualValues(t, limit, limitWithHoles(limit, 100, 50, 20))
-	assert.EqualValues(t, limit, limitWithHoles(limit, limit, 50, 20))
-	assert.EqualValues(t, 500, limitWithHoles(limit, 650, 50, 20))
-	assert.EqualValues(t, 400, limitWithHoles(limit, 900, 50, 20))
-	assert.EqualValues(t, 525, limitWithHoles(limit, 900, 450, 20), "what is live keeps some room")
-	assert.EqualValues(t, 537, limitWithHoles(limit, 900, 350, 150), "also beside many stacks")
-	assert.EqualValues(t, limit, limitWithHoles(limit, 900, 700, 20))
+	assert.EqualValues(t, 300, limitWithHoles(limit, 50, 20))
+	assert.EqualValues(t, 525, limitWithHoles(limit, 450, 20), "what is live keeps some room")
+	assert.EqualValues(t, 537, limitWithHoles(limit, 350, 150), "also beside many stacks")
+	assert.EqualValues(t, limit, limitWithHoles(limit, 700, 20))
 }
 
 func TestCollectorIsToldOfHoles(t *testing.T) {
@@ -57,6 +54,17 @@ func TestCollectorIsToldOfHoles(t *testing.T) {
 	defer cancel()
 	yielding.Go(func() { yieldToHoles(ctx, limit) })
 	assert.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) < limit }, time.Minute, 10*time.Millisecond)
+}
+
+func TestCollectorLeavesRoomForHolesBeforeThereAreAny(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	const limit = 1 << 40 // far above what the process has mapped
+	ctx, cancel := context.WithCancel(t.Context())
+	var yielding sync.WaitGroup
+	defer yielding.Wait()
+	defer cancel()
+	yielding.Go(func() { yieldToHoles(ctx, limit) })
+	assert.Eventually(t, func() bool { return debug.SetMemoryLimit(-1) == limit/2 }, time.Minute, 10*time.Millisecond)
 }
 
 func TestTheCacheIsSizedFromTheMemoryAndMustFitIt(t *testing.T) {
