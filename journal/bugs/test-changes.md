@@ -14,6 +14,9 @@ Changes that only add a test, a case or an assertion are left out, as is plumbin
 | `RecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain` | The state while the order is pending, which now shows as `promoting` | The refusal, the state after it, and the fingerprint |
 | `SwitchLeavesOneWriterWhateverFailsAtAnyStep`, in one case of 35 | That both clusters turn healthy before the repeat. An order no longer outlives its standby's stop, so they cannot | Both must say that no cluster takes writes, and the repeat must lose nothing |
 | The fake webhook of `test/sinks` | Every refusal has `Retry-After`, if only of 0, so none comes without that header | All assertions |
+| `RandomHistoriesAreSafeAndEndSteady` has three more moves | Its steps are as many, so each earlier move comes 15% less often, and each seed has another history | All assertions, which now also cover rationing |
+| The recovery tests silence a node before they cut its power | Survivors no longer get an old disk by chance, which had [shown a bug](K81-old-survivor-stops-a-recovery.md) in 3 runs of 150 | All assertions. That bug is open, with a marked test |
+| TypeScript's `calls share a connection` has one endpoint | That a client with several keeps to one node's connection. Hedges had opened more | The same limit |
 | The tests beside a released program | The upgrade page is now played from `901ef8be`, and no longer from `7f87533c`. Feeds and old disks stay with `7f87533c`, and are not tried beside the last release | The rolling upgrade runs from both |
 
 ## As strict, or stricter
@@ -24,10 +27,13 @@ Changes that only add a test, a case or an assertion are left out, as is plumbin
 | `PlanAdvisesOnlyARevertThatCanWork`; the types of DuckDB and Arrow; the export's manifest; `BadInputChangesNothing` | Only an exact text has changed: `--unproven`, nine digits, `_manifest.json`, "is a directory" |
 | `StandbyStopsWhereThePrimaryLostHistory`, `PromotionRefusesAnExpectedHeadOfLostHistory` | They wait for exactly one named problem, in place of none |
 | `StandbyThatIsTooLateForItsSwitchDoesNotTakeOver`, `SurvivorsOfHalfOrFewerBecomeAnotherCluster`, `OnlyAnObjectOfBoundedDepthIsTaken` | They required bugs 4003, 4014 and 4025, and now require the opposite. The last is `OnlyAnObjectIsTakenButAtAnyDepth` |
+| `EveryTypeOfArrowImportsExactly`, `FoldersThatNameAColumnAddIt`, and "another's index" of `ValuesThatTheFooterExplains…` | They required that a zone, a column or an index be dropped. They now require it, or a refusal |
+| `HeapLimitYieldsToHoles` | Its four cases by mapped size went with that input. The other three are the same, and two new checks want half of the limit |
+| `ANewSinkThatHasWaitedBeyondTheHistoryStops` | It also runs with `history` raised, and waits until the deletion is collected. Its assertions are the same |
 | `PrimarysRule` | "fenced" has the fence's own word, and a new case has a stop without it |
 | `GetsOfAnEmptyClustersPresentLeaveItsFirstLoadReadable` | It must now pass. Its mark has moved to the same scene with a named time |
 | The race stage ends a scene at a count of writes | A hang no longer passes, and [the point is the same on every machine](4090-race-stage-depended-on-the-machine.md) |
-| The planted bugs of S12, H5, I10, W2 and R2 that cite moved code | Each makes the same mistake. That of R2 also takes away the engine's new check, so its test must notice by itself |
+| The planted bugs of S12, S14, H5, I10, W2, X1 and R2 that cite moved code | Each makes the same mistake. That of R2 also takes away the engine's new check, so its test must notice by itself |
 | `test/access` lists `Lookups.Keep` as having no keys | It is a new call, which a test of shared indexes makes |
 
 # Tests that were changed since `7f87533c`
