@@ -11,3 +11,5 @@
 **Test.** `TestNodesThatJoinTheRunOfAFencedPrimaryTakeNoWrite`, `TestGateHeedsAFenceThatAPeerHasSeenUntilThePolicyEndsIt`.
 
 **Cost.** While a backup's storage is down, a restarted node holds back writes to its leases for up to 3 s. Each exchange of gossip has the URLs.
+
+**Limit.** A look takes three or four requests, and all must end within 3 s. With 700 ms for each, 6 of 16 seeds gave up and took writes, as beside storage that is down. With 400 ms, none of 40 did. The test's third case has that delay, since its planted bug was otherwise missed by chance.

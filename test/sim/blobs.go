@@ -24,7 +24,10 @@ func (w *world) beforeBlob(ctx context.Context, _ blobtest.Call) error {
 
 func (p *process) openBlobs(ctx context.Context, url string) (blob.Store, error) {
 	door := blobtest.NewFaulty(p.world.blobs.Open)
-	door.SetFault(func(_ context.Context, call blobtest.Call) error {
+	door.SetFault(func(ctx context.Context, call blobtest.Call) error {
+		if delay := time.Duration(p.blobDelay.Load()); delay > 0 && !call.Applied && !pace.Sleep(ctx, delay) {
+			return blobtest.Unreachable()
+		}
 		if p.denied.Load() && !call.Applied {
 			return api.Errorf(api.Code_PERMISSION_DENIED, "the blob server does not know the key of %s", p.address)
 		}

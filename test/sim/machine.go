@@ -31,6 +31,8 @@ type machine struct {
 	crowded atomic.Bool
 	// weak leaves it half the others' cores, and denied has the blob server refuse its key.
 	weak, denied atomic.Bool
+	// blobDelay is added to each of its requests to the blob server.
+	blobDelay atomic.Int64
 	// skew is how far the wall clock is ahead, and syncTime the most that a sync of the log takes.
 	skew, syncTime atomic.Int64
 	// full counts the faults that keep the log from growing.

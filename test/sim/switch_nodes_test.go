@@ -13,7 +13,15 @@ import (
 
 // One node keeps the run alive through a takeover, so the others do not start as a whole cluster does.
 func TestNodesThatJoinTheRunOfAFencedPrimaryTakeNoWrite(t *testing.T) {
-	for name, survivorLooks := range map[string]bool{"a_peer_has_seen_the_fence": true, "they_look_themselves": false} {
+	for name, c := range map[string]struct {
+		survivorLooks bool
+		blobDelay     time.Duration
+	}{
+		"a_peer_has_seen_the_fence": {survivorLooks: true},
+		"they_look_themselves":      {},
+		// Otherwise their regular look may come before their first write by chance.
+		"they_look_at_slow_storage": {blobDelay: 400 * time.Millisecond},
+	} {
 		t.Run(name, func(t *testing.T) {
 			onTwoSites(t, func(primary, site stage) {
 				primary.withWriters(site, func(w *writers) {
@@ -25,11 +33,12 @@ func TestNodesThatJoinTheRunOfAFencedPrimaryTakeNoWrite(t *testing.T) {
 					}
 					site.promote(waybill.PromoteOptions{AsApplied: true})
 					tookOver := time.Now()
-					survivor.process.denied.Store(!survivorLooks)
+					survivor.process.denied.Store(!c.survivorLooks)
 					time.Sleep(5 * time.Second)
 					for _, m := range others {
 						m.start(0)
-						m.process.denied.Store(survivorLooks)
+						m.process.denied.Store(c.survivorLooks)
+						m.process.blobDelay.Store(int64(c.blobDelay))
 					}
 					primary.awaitReport("is fenced")
 					time.Sleep(10 * time.Second)

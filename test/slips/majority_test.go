@@ -199,9 +199,9 @@ func lostNodesReturnAlone(r *run) {
 	time.Sleep(8 * time.Second)
 	r.start(r.survivors...)
 	if len(r.survivors) <= len(r.lost) {
-		r.awaitStatus(r.survivors[0], "another cluster")
-		r.stop(r.lost...)
 		for _, n := range r.lost {
+			r.until("a lost node has yielded to the survivors", func() bool { return n.Crashed() != nil })
+			require.ErrorContains(r.t, n.Crashed(), "goes on as cluster")
 			require.NoError(r.t, os.RemoveAll(n.Store))
 		}
 		r.start(r.lost...)
