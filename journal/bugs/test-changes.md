@@ -3,12 +3,14 @@
 A model that wrote none of these changes read every deleted or changed line of the tests, the checker, the load, the planted bugs and `.ci`. It ran none of them. No test file was deleted.
 Changes that only add a test, a case or an assertion are left out, as is plumbing. [The earlier changes](#tests-that-were-changed-since-7f87533c) follow.
 
+Two later changes have had no such reading. The slip `lost nodes return alone` now requires that they exit ([4014](4014-lost-nodes-served-beside-their-successor.md)), and `NodesThatJoinTheRunOfAFencedPrimaryTakeNoWrite` has a third case.
+
 ## Weaker
 
 | What | What is no longer checked | What is left |
 |---|---|---|
-| The faults' `disks-back` accepts the problem "Disks have been put back" | It does so for its whole second round, even after the backups that should end it. It never requires the problem | No other problem is excused. `StatusTellsOfDisksThatWentBackToBeforeALink` requires that it comes and goes |
-| `EveryFixtureOpens` looks for rows only below the index entries of the vacant span | The upper end is left out for all fixtures, though only one has an index | That is the span which the code clears |
+| The faults' `disks-back` accepts the problem "Disks have been put back" | It does so until the backups that should end it. It never requires the problem | No other problem is excused. `StatusTellsOfDisksThatWentBackToBeforeALink` requires that it comes and goes |
+| `EveryFixtureOpens` looks for rows only below the index entries of the vacant span | The upper end is left out for the one fixture that has an index | That is the span which the code clears |
 | Three planted bugs, of X10, I3 and N5, are caught by new unit tests | That their scenes can catch them | The scenes are unchanged, and [had caught them only by chance](4091-planted-bugs-missed-by-chance.md) |
 | The planted bug "a follower reads past a promised import" | It takes away all of the check for a plain range, and so is easier to catch | Its test is the same |
 | `RecoveredStandbyIsPromotedOnlyOnceItHasAddedKeysAgain` | The state while the order is pending, which now shows as `promoting` | The refusal, the state after it, and the fingerprint |

@@ -124,6 +124,7 @@ func (r *rewind) continueBackups(ctx context.Context, l *load.Load) error {
 		}
 		pace.Sleep(ctx, rewindStage)
 	}
+	r.nemesis.putBack.Store(false)
 	_, err := db.ReleaseBackup(ctx, r.first.BackupURL)
 	return err
 }
