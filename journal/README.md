@@ -20,5 +20,5 @@ The trials, reviews and readings that it records were made by models. An *indepe
 | Backups | [Restoring past an aborted import](decisions/chain-restore.md), [chain length](decisions/chain-length.md), [looking after chains](decisions/chain-upkeep.md), [what a backup costs](decisions/backup-cost.md), [proving that a link may extend its parent](decisions/chain-proof.md), [continuous backup](decisions/continuous-backup.md), [the change feed](decisions/change-feed.md), [waiting for one key](decisions/waiting.md), [heavy chains](decisions/heavy-chains.md), [restoring without rebuilding rows](decisions/sheets.md), [what a restore waited for](decisions/cold-memory.md), [serving reads from a backup](decisions/backup-serve.md), [locked backups](decisions/locked-backups.md), [the standby](decisions/standby.md), [the fence](decisions/fence.md), [rejoining](decisions/rejoin.md) |
 | Who did what | [Authors](decisions/authors.md), [scopes and revocation](decisions/scopes.md), [events and top](decisions/events.md) |
 | Tools | [Tests on simulated time](decisions/simulated-tests.md), [CI](decisions/ci.md), [repeatable seeds](decisions/repeatable-seeds.md), [the console](decisions/console.md), [traces](decisions/traces.md), [the TypeScript client](decisions/typescript-client.md), [the blob server](decisions/blob-server.md), [trying the command line](decisions/command-line.md), [the vocabulary](vocabulary.md) |
-| Measuring | [The baseline](measurements/baseline.md), [figures of the first release](measurements/first-release.md), [those of later ones](measurements/earlier-figures.md), [checking every answer](measurements/workload-checking.md), [every run behind the headline](measurements/headline.md), [the last runs on a fleet](measurements/fleet-last-runs.md), [targets that are still missed](measurements/missed-targets.md), [from 6 machines to 120](measurements/fleet.md), [the target's rate on real machines](measurements/fleet-traffic.md), [two terabytes](measurements/two-terabytes.md), [a terabyte on one node](measurements/terabyte-node.md), [long runs](measurements/test-runs.md), [the manual, tried](measurements/manual-tried.md), [upgrades, tried](measurements/upgrades-tried.md), [what correctness cost](measurements/cost-of-correctness.md), [what protocol 7 costs](measurements/protocol-7.md), [permits and hedged reads together](measurements/permits-and-hedges.md), [the features, timed](measurements/features-timed.md), [the main job's microseconds](decisions/headline-cost.md), [taking plain work out of the nodes](decisions/plain-work.md), [the main job on real machines](measurements/fleet-main-job.md), [where the time goes](measurements/where-the-time-goes.md), [jobs on a fleet](decisions/jobs-on-a-fleet.md), [credit on a fleet](decisions/credit-on-a-fleet.md), [earlier runs on a fleet](measurements/fleet-earlier-runs.md), [Parquet and sinks](measurements/data-out.md) |
+| Measuring | [The baseline](measurements/baseline.md), [figures of the first release](measurements/first-release.md), [those of later ones](measurements/earlier-figures.md), [checking every answer](measurements/workload-checking.md), [every run behind the headline](measurements/headline.md), [the last runs on a fleet](measurements/fleet-last-runs.md), [targets that are still missed](measurements/missed-targets.md), [from 6 machines to 120](measurements/fleet.md), [the target's rate on real machines](measurements/fleet-traffic.md), [two terabytes](measurements/two-terabytes.md), [a terabyte on one node](measurements/terabyte-node.md), [long runs](measurements/test-runs.md), [the manual, tried](measurements/manual-tried.md), [upgrades, tried](measurements/upgrades-tried.md), [what correctness cost](measurements/cost-of-correctness.md), [what protocol 7 costs](measurements/protocol-7.md), [what the fixes since then cost](measurements/cost-of-protocol-8.md), [permits and hedged reads together](measurements/permits-and-hedges.md), [the features, timed](measurements/features-timed.md), [the main job's microseconds](decisions/headline-cost.md), [taking plain work out of the nodes](decisions/plain-work.md), [the main job on real machines](measurements/fleet-main-job.md), [where the time goes](measurements/where-the-time-goes.md), [jobs on a fleet](decisions/jobs-on-a-fleet.md), [credit on a fleet](decisions/credit-on-a-fleet.md), [earlier runs on a fleet](measurements/fleet-earlier-runs.md), [Parquet and sinks](measurements/data-out.md) |
 | Bugs | [In the store](bugs/found-in-the-store.md), [by simulation](bugs/found-by-simulation.md), [by faults](bugs/found-by-faults.md), [by reading](bugs/assumptions.md), [changes to the checks](bugs/test-changes.md), [the promises, checked afresh](measurements/promises-checked.md), [their earlier checks](measurements/promises-checked-earlier.md), [new features, tried together](measurements/new-features-tested.md), [indexes, Parquet, sinks and locks](measurements/features-tried.md), [features under faults](measurements/features-under-faults.md), [the manual's caveats](measurements/caveats.md) |
