@@ -18,7 +18,4 @@ type Run struct {
 	ID ID
 	// Began is at or above every time that an earlier run has given, if the clocks are right.
 	Began hlc.Timestamp
-	// Backdated says that it was drawn beside running nodes that were too old to carry an ID. The cluster may
-	// have had other IDs since Began, with no stop of all nodes.
-	Backdated bool
 }

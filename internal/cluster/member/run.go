@@ -29,7 +29,7 @@ func (t *Table) Standing() (leased bool, _ run.Run) {
 	if leased = now < t.lease.until.Load(); !leased || now < t.run.usableFrom.Load() || now >= t.run.awakeUntil.Load() {
 		return leased, run.Run{}
 	}
-	return true, run.Run{ID: run.ID(known.GetId()), Began: known.GetBegan(), Backdated: known.GetBegan() < known.GetDrawn()}
+	return true, run.Run{ID: run.ID(known.GetId()), Began: known.GetBegan()}
 }
 
 // Run returns the cluster's run, or none while this node cannot be sure of it. It is cheap enough for every request.

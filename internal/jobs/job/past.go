@@ -28,9 +28,9 @@ func RanAt(ctx context.Context, db *kv.DB, id uint64, at hlc.Timestamp) (bool, e
 }
 
 // BeganIn reports whether a job began in a run of the cluster. A record that names none is judged by its time, which
-// is that of the tables' holder, like the run's. So is one that names another, if this run is backdated.
+// is that of the tables' holder, like the run's.
 func BeganIn(record *wire.JobRecord, r run.Run) bool {
-	if began := run.ID(record.GetRun()); began != 0 && (began == r.ID || !r.Backdated) {
+	if began := run.ID(record.GetRun()); began != 0 {
 		return began == r.ID
 	}
 	return record.GetJob().GetCreated() > r.Began

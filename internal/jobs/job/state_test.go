@@ -101,8 +101,6 @@ func TestJobThatNamesNoRunIsJudgedByItsTime(t *testing.T) {
 	record := submitted(t).record
 	require.True(t, BeganIn(record, run.Run{ID: 1, Began: hlc.Max}))
 	require.False(t, BeganIn(record, run.Run{ID: 2}), "the clocks were set back")
-	require.True(t, BeganIn(record, run.Run{ID: 2, Began: record.Job.Created - 1, Backdated: true}), "an older node has run throughout")
-	require.False(t, BeganIn(record, run.Run{ID: 2, Began: record.Job.Created, Backdated: true}))
 	record.Run = 0
 	require.True(t, BeganIn(record, run.Run{ID: 2, Began: record.Job.Created - 1}))
 	require.False(t, BeganIn(record, run.Run{ID: 2, Began: record.Job.Created}))
