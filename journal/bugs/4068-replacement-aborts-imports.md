@@ -1,4 +1,4 @@
-# 4068. A decommission, or a restart during an upgrade, aborted held imports
+# 4068. A decommission aborted held imports, and a restart during an upgrade still can
 
 **Found by** an independent tester.
 
@@ -6,8 +6,10 @@
 
 **Causes.** A new voter of the tables asks the others, within a second, since when one of them has been up. All three could be replaced in less. And nodes of protocol 6 carry no run, so the last newer node took its ID with it, while a job that names a run was judged by that alone.
 
-**Fix.** Before a voter of the tables is removed, `job.AwaitHandOn` waits until one that stays knows the time. In a run that was drawn beside older nodes, a job of another ID is judged by its time, as theirs are.
+**Fix, for the decommission.** Before a voter of the tables is removed, `job.AwaitHandOn` waits until one that stays knows the time.
 
-**Tests.** `TestHeldImportOutlastsTheReplacementOfAllNodes`, `TestJobThatNamesNoRunIsJudgedByItsTime`.
+**Open: the restart beside protocol 6.** A fix was tried and taken back. In a run that was drawn beside older nodes, it judged a job of another ID by its time. But an older node that was only paused backdates the run too, so that fix widened [4300](4300-paused-node-hides-old-disks.md): of 8 aborted imports, all committed. Without it 2 and 4 did, and in the last release 2, 3 and 5. An import that fails can be run again, and an aborted one that commits cannot be taken back. A real fix needs proof that the older node was in touch throughout, which protocol 6 does not give.
 
-**Cost.** A move of that one range can wait for about a second, and for 5 s if no voter answers. In a run that was drawn beside nodes of protocol 6, an abort outlasts all disks being put back only if the clocks were not set back too. That was already so for the jobs that those nodes began.
+**Tests.** `TestHeldImportOutlastsTheReplacementOfAllNodes`. `TestHeldImportOutlastsARollbackToReleasedProgram` is expected to fail.
+
+**Cost.** A move of that one range can wait for about a second, and for 5 s if no voter answers.
