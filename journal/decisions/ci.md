@@ -105,3 +105,12 @@ These ran on two cores of a virtual machine whose other 30 were busy.
 - The scene of [bug 3061](../bugs/3061-status-beside-a-withheld-range.md) was staged wrongly, and is mended.
 - `TestWideTransactionsOfASlowClusterNeedFewAttempts` counted 125 attempts where it allows 119. It passes in the order that CI runs. Not traced.
 - The test of three times the load collapsed, with a fifth of the capacity that those cores have alone. By itself on two cores, it then failed two runs of six, and none of six at `901ef8be`. Whether the credit of reads made that worse is not known.
+
+## Runs on the way to protocol 8
+
+| Commit | The machine | Failed |
+|---|---|---|
+| `50241a4c` | A load of up to 240 from other work | An outdated test of imports. A planted bug, [missed by chance](../bugs/4091-planted-bugs-missed-by-chance.md). [4261](../bugs/4261-numbers-taken-for-pointers.md) and [4262](../bugs/4262-heirs-gave-up-on-evenly-slow-disks.md). Eight packages lost their build cache. `TestNoCollapseOfUpdatesThatOnlyGet` kept 74% of its peak, where it needs 75 |
+| `b32b34b1` | Up to 200; stopped before the timed tests had ended | A slip that [4014](../bugs/4014-lost-nodes-served-beside-their-successor.md) had outdated. A planted bug of the fence, missed by chance. A TypeScript test that counted the connections of hedges |
+
+The test of collapse is unchanged, and was not traced. Over ten seeds it kept 84 to 109%, and 84 to 106% at `901ef8be`. So it can fail again at any commit.
