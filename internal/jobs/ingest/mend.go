@@ -234,14 +234,14 @@ func (m *Mender) mend(ctx context.Context, id uint64, doubted bool) error {
 	}
 	m.Logger.Warn("an import is neither whole nor absent", "error", partial)
 	lost := job.Request{ID: id, Kind: api.KindImport, Description: "an import or restore whose record was lost"}
-	if err := m.Jobs.Overrule(ctx, lost, partial); err != nil {
-		return err
-	}
-	// A recovery may have undone it meanwhile.
-	if entry, err = p.abort(ctx, id); err != nil || !entry.Undone {
-		return err
-	}
-	return m.Jobs.Overrule(ctx, lost, api.Errorf(api.Code_ABORTED, "job %d had committed, but a recovery has undone it", id))
+	return m.Jobs.OverruleBy(ctx, lost, func(tx *kv.Tx) (error, error) {
+		// A recovery may have undone it meanwhile.
+		latest, err := decodeEntry(tx.Get(entryKey(id)))
+		if latest.GetUndone() {
+			return api.Errorf(api.Code_ABORTED, "job %d had committed, but a recovery has undone it", id), err
+		}
+		return partial, err
+	})
 }
 
 // mendHeld ends a held import that could never commit, so that its rows and its span are freed without an order.

@@ -169,7 +169,16 @@ func (m *Manager) FailHeld(ctx context.Context, id uint64, cause error) error {
 
 // Overrule makes a [Partial] the end of a job that has finished. If the cluster has lost its record, the request stands in for that.
 func (m *Manager) Overrule(ctx context.Context, req Request, partial error) error {
-	_, err := m.claim(ctx, req.ID, func(_ *kv.Tx, s *state, by owner) (err error) {
+	return m.OverruleBy(ctx, req, func(*kv.Tx) (error, error) { return partial, nil })
+}
+
+// OverruleBy is Overrule for an end that rests on other rows. judge reads those in the transaction that stores it.
+func (m *Manager) OverruleBy(ctx context.Context, req Request, judge func(*kv.Tx) (partial, err error)) error {
+	_, err := m.claim(ctx, req.ID, func(tx *kv.Tx, s *state, by owner) error {
+		partial, err := judge(tx)
+		if err != nil {
+			return err
+		}
 		if s.record == nil {
 			err = s.submit(req, by, 0)
 			s.endInPart(partial)
