@@ -113,5 +113,6 @@ These ran on two cores of a virtual machine whose other 30 were busy.
 | `50241a4c` | A load of up to 240 from other work | An outdated test of imports. A planted bug, [missed by chance](../bugs/4091-planted-bugs-missed-by-chance.md). [4261](../bugs/4261-numbers-taken-for-pointers.md) and [4262](../bugs/4262-heirs-gave-up-on-evenly-slow-disks.md). Eight packages lost their build cache. `TestNoCollapseOfUpdatesThatOnlyGet` kept 74% of its peak, where it needs 75 |
 | `b32b34b1` | Up to 200; stopped before the timed tests had ended | A slip that [4014](../bugs/4014-lost-nodes-served-beside-their-successor.md) had outdated. A planted bug of the fence, missed by chance. A TypeScript test that counted the connections of hedges |
 | `9b1689c5` | Idle | [4264](../bugs/4264-undone-import-called-partial-for-a-moment.md) |
+| `3c686e34` | Idle; stopped before the timed tests had ended | Another planted bug, missed by chance |
 
 The test of collapse is unchanged, and was not traced. Over ten seeds it kept 84 to 109%, and 84 to 106% at `901ef8be`. So it can fail again at any commit.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -38,7 +40,7 @@ func newTrial(dir string, bugs []bug) (*trial, error) {
 		if !all.add(b, root, id) {
 			continue
 		}
-		tests := b.target()
+		tests := t.target(b)
 		if builds[tests] == nil {
 			builds[tests] = sync.OnceValues(func() (*program, error) { return t.build(tests, maps.Clone(files())) })
 		}
@@ -53,10 +55,23 @@ type target struct {
 	repeats bool
 }
 
-// target repeats the simulator's tests, and one in which a rare order of goroutines hides the bug.
-func (b bug) target() target {
+var testName = regexp.MustCompile(`Test\w+`)
+
+// target repeats the tests of whole clusters on simulated time. A rare order of goroutines can hide a bug from those, and must
+// then do so in every run.
+func (t *trial) target(b bug) target {
 	pkg, _, _ := strings.Cut(b.pkg, " ")
-	return target{pkg, pkg == simTests || b.test == indexRecovery}
+	name, _, _ := strings.Cut(b.test, "/")
+	wanted := regexp.MustCompile(name)
+	sources, _ := filepath.Glob(filepath.Join(t.root, pkg, "*_test.go")) // The pattern is well formed.
+	simulates := slices.ContainsFunc(sources, func(path string) bool {
+		source, _ := os.ReadFile(path) // One that cannot be read fails the build.
+		_, arguments, found := strings.Cut(string(source), "simulate.Main(")
+		arguments, _, _ = strings.Cut(arguments, ")")
+		// Those name the tests on real time, which a build that repeats leaves out.
+		return found && !slices.ContainsFunc(testName.FindAllString(arguments, -1), wanted.MatchString)
+	})
+	return target{pkg, pkg == simTests || simulates}
 }
 
 func (t *trial) build(tests target, files overlay.Files) (*program, error) {
@@ -95,7 +110,7 @@ func (t *trial) try(id, runs int) (output string, err error) {
 		p, err = build()
 	} else {
 		files, _ := b.sources(t.root) // It applies.
-		if p, err = t.build(b.target(), files); err == nil {
+		if p, err = t.build(t.target(b), files); err == nil {
 			defer os.RemoveAll(p.dir)
 		}
 	}
